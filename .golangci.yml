@@ -9,6 +9,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - misspell
@@ -17,6 +18,94 @@ linters:
     - unconvert
     - wastedassign
   settings:
+    # Each group of internal/ imports only itself and the groups before it: see docs/architecture.md.
+    depguard:
+      rules:
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+        platform:
+          files: ["**/internal/platform/**", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+            - twindisk/internal/platform
+        storage:
+          files: ["**/internal/storage/**", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+            - twindisk/internal/platform
+            - twindisk/internal/storage
+            # Exceptions. Remove each with its last import, and add none.
+            - twindisk/internal/control/admin
+            - twindisk/internal/control/membership
+            - twindisk/internal/mirror/divergence
+        mirror:
+          files: ["**/internal/mirror/**", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+            - twindisk/internal/platform
+            - twindisk/internal/storage
+            - twindisk/internal/mirror
+            # Exceptions. Remove each with its last import, and add none.
+            - twindisk/internal/control/membership
+        control:
+          files: ["**/internal/control/**", "!$test", "!**/peertest/**"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+            - twindisk/internal/platform
+            - twindisk/internal/storage
+            - twindisk/internal/mirror
+            - twindisk/internal/control
+        serve:
+          files: ["**/internal/serve/**", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+            - twindisk/internal/platform
+            - twindisk/internal/control/admin
+            - twindisk/internal/serve
+            # Exceptions. Remove each with its last import, and add none.
+            - twindisk/internal/control/clienthistory
+            - twindisk/internal/storage/checksum
+        witness:
+          files: ["**/internal/witness/**", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+            - twindisk/internal/platform
+            - twindisk/internal/storage
+            - twindisk/internal/mirror
+            - twindisk/internal/control
+            - twindisk/internal/serve
+            - twindisk/internal/witness
+            # Exceptions. Remove each with its last import, and add none.
+            - twindisk/internal/daemon/config
+        daemon:
+          files: ["**/internal/daemon/**", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          allow:
+            - twindisk/internal/base
+            - twindisk/internal/platform
+            - twindisk/internal/storage
+            - twindisk/internal/mirror
+            - twindisk/internal/control
+            - twindisk/internal/serve
+            - twindisk/internal/witness
+            - twindisk/internal/daemon
     misspell:
       ignore-rules: [cancelled, cancelling]
     nolintlint:

@@ -9,7 +9,7 @@ export PATH := $(CURDIR)/.cache/bin:$(PATH):/usr/sbin:/sbin
 .PHONY: build demo test lint bench deb test-tools clean help
 
 build: ## Build static binaries into bin/
-	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X twindisk/internal/version.linked=$(VERSION)' -o bin/ ./cmd/...
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X twindisk/internal/base/version.linked=$(VERSION)' -o bin/ ./cmd/...
 
 demo: build ## Run a pair under load, damage a block, and kill the primary
 	bin/twindisk demo

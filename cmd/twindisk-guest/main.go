@@ -6,8 +6,8 @@ import (
 	"errors"
 	"os"
 
-	"twindisk/internal/guest"
-	"twindisk/internal/version"
+	"twindisk/internal/base/version"
+	"twindisk/internal/tools/guest"
 )
 
 func main() {

@@ -9,8 +9,8 @@ import (
 	"github.com/coreos/go-systemd/v22/journal"
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/control"
-	"twindisk/internal/logging"
+	"twindisk/internal/base/logging"
+	"twindisk/internal/daemon/rpc"
 )
 
 // journalWriter sends each write to systemd's journal, as one record with the daemon's identifier.
@@ -35,7 +35,7 @@ func addAudit(method string, run func(*cobra.Command, localNode, []string) error
 	return func(cmd *cobra.Command, node localNode, arguments []string) error {
 		logger := slog.New(logging.NewHandler(teeWriter{cmd.ErrOrStderr(), journalWriter{}}, logging.Text, logging.LevelAudit))
 		logger = logger.With("pair", node.config.Pair, "node", node.config.Node, "uid", os.Getuid(), "pid", os.Getpid())
-		finish := control.BeginAudit(cmd.Context(), logger, method, replaceNil(arguments))
+		finish := rpc.BeginAudit(cmd.Context(), logger, method, replaceNil(arguments))
 		err := run(cmd, node, arguments)
 		finish(err)
 		return err

@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/control/controltest"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/rpc/rpctest"
 )
 
 func TestCommandThatIsPastCancellingSaysSoAndSucceeds(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	path := startFakeNode(t, &controltest.Service{Intercept: func(callContext context.Context, _ string, _ func(admin.Progress)) error {
+	path := startFakeNode(t, &rpctest.Service{Intercept: func(callContext context.Context, _ string, _ func(admin.Progress)) error {
 		cancel()
 		<-callContext.Done()
 		return nil

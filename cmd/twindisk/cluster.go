@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/membership"
-	"twindisk/internal/provision"
+	"twindisk/internal/base/block"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -27,7 +27,7 @@ func newClusterUpCommand() *cobra.Command {
 				return fmt.Errorf("--pairs must be at least 1, got %d", options.Pairs)
 			}
 			// A restart adds volumes only on request.
-			images, _ := os.ReadDir(filepath.Join(cluster.NodeDirectory(options.Directory, 0, membership.NodeA), "volumes"))
+			images, _ := os.ReadDir(filepath.Join(cluster.NodeDirectory(options.Directory, 0, block.NodeA), "volumes"))
 			if len(images) > 0 && !cmd.Flags().Changed("volumes") {
 				options.Volumes = 0
 			}
@@ -39,7 +39,7 @@ func newClusterUpCommand() *cobra.Command {
 				return printJSON(cmd, map[string]any{"directory": options.Directory, "pairs": pairs})
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Pairs in sync: %d. The first primary's configuration is %s.\n",
-				len(pairs), cluster.NodeConfigPath(options.Directory, 0, membership.NodeA))
+				len(pairs), cluster.NodeConfigPath(options.Directory, 0, block.NodeA))
 			return err
 		},
 	}

@@ -15,17 +15,17 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/control"
-	"twindisk/internal/control/controltest"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/provision"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/rpc"
+	"twindisk/internal/daemon/rpc/rpctest"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 )
 
 // startFakeNode returns the path of a node.toml whose control socket serves service, unless that is nil.
-func startFakeNode(t *testing.T, service *controltest.Service) string {
+func startFakeNode(t *testing.T, service *rpctest.Service) string {
 	directory, err := os.MkdirTemp("", "cli") // TempDir can be too long for a socket.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
@@ -40,7 +40,7 @@ witness.endpoints = ["127.0.0.1:3"]
 `), 0o600))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "volumes"), 0o700))
 	if service != nil {
-		server, err := control.Listen(filepath.Join(directory, "control.sock"), service)
+		server, err := rpc.Listen(filepath.Join(directory, "control.sock"), service)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, server.Close()) })
 	}
@@ -55,10 +55,10 @@ func TestCommands(t *testing.T) {
 	healthy := admin.Status{CanFailOver: true, Volumes: []admin.Volume{newVolume("vm", 4096)}}
 	degraded := admin.Status{State: admin.Degraded, Problems: []string{"node b is down"}}
 	resyncing := admin.Status{Resync: admin.ResyncStatus{Running: true, CopiedBytes: 1 << 20, DoneBytes: 2 << 30, TotalBytes: 100 << 30}}
-	unchecked := admin.Status{CanFailOver: true, Unchecked: []admin.UncheckedImages{{Node: membership.NodeB, VolumeCount: 2, TotalBytes: 8192, DoneBytes: 4096}}}
+	unchecked := admin.Status{CanFailOver: true, Unchecked: []admin.UncheckedImages{{Node: block.NodeB, VolumeCount: 2, TotalBytes: 8192, DoneBytes: 4096}}}
 	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096)}}
 	importing.Volumes[0].IsImporting = true
-	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
+	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(block.NodeB), Repaired: true}}
 	unverifiable := []divergence.Report{{Volume: "vm", Length: 4096, Cause: divergence.Unverifiable}}
 	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
 	lost := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy}}
@@ -122,7 +122,7 @@ func TestCommands(t *testing.T) {
 		{line: "rejoin --discard-local-writes --yes", output: `is lost`, calls: "DiscardLocalWrites"},
 	} {
 		t.Run(test.line, func(t *testing.T) {
-			service := &controltest.Service{Status: test.status, Result: admin.ScanResult{Divergences: test.reports}}
+			service := &rpctest.Service{Status: test.status, Result: admin.ScanResult{Divergences: test.reports}}
 			output, exitCode := runCommandLine(t, test.input, append(strings.Fields(test.line), "--config", startFakeNode(t, service))...)
 			require.Equal(t, test.exitCode, exitCode, output)
 			require.Regexp(t, test.output, output)
@@ -156,7 +156,7 @@ func TestNodeCheckNamesUnusableFile(t *testing.T) {
 	fleet := provision.Fleet(t.TempDir())
 	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: []string{"127.0.0.1"}}))
 	require.NoError(t, fleet.CreatePair(provision.PairOptions{Name: "p", Addresses: [2]string{"127.0.0.2", "127.0.0.3"}, DataDirectory: ".", RunDirectory: "/dev/shm"}))
-	path := fleet.NodeConfigPath("p", membership.NodeA)
+	path := fleet.NodeConfigPath("p", block.NodeA)
 	original, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for _, test := range []struct {
@@ -176,7 +176,7 @@ func TestNodeCheckNamesUnusableFile(t *testing.T) {
 }
 
 func TestVolumeNamesAreCompleted(t *testing.T) {
-	path := startFakeNode(t, &controltest.Service{Status: admin.Status{Volumes: []admin.Volume{newVolume("vm07", 4096)}}})
+	path := startFakeNode(t, &rpctest.Service{Status: admin.Status{Volumes: []admin.Volume{newVolume("vm07", 4096)}}})
 	output, _ := runCommandLine(t, "", "__complete", "volume", "delete", "--config", path, "")
 	require.Regexp(t, "^vm07\n", output)
 }

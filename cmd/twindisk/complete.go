@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/node"
+	"twindisk/internal/daemon/node"
 )
 
 func newVolumeCompleteCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/demo"
-	"twindisk/internal/guest"
+	"twindisk/internal/tools/demo"
+	"twindisk/internal/tools/guest"
 )
 
 func newDemoCommand() *cobra.Command {

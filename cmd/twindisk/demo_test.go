@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/demo"
+	"twindisk/internal/tools/demo"
 	"twindisk/test/program"
 )
 

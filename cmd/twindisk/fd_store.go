@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/fdstore"
+	"twindisk/internal/serve/fdstore"
 )
 
 func newFDStoreCommand() *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/config"
-	"twindisk/internal/fleet"
-	"twindisk/internal/pki"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness"
+	"twindisk/internal/witness/fleet"
 )
 
 // fleetRequestTimeout bounds each operation of a fleet command.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/pki"
-	"twindisk/internal/provision"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/tools/provision"
 )
 
 func newInitCommand() *cobra.Command {
@@ -85,8 +85,8 @@ func newInitPairCommand(directory *provision.Fleet) *cobra.Command {
 				return err
 			}
 			return printHostDirectories(cmd, []string{
-				filepath.Dir(directory.NodeConfigPath(options.Name, membership.NodeA)),
-				filepath.Dir(directory.NodeConfigPath(options.Name, membership.NodeB)),
+				filepath.Dir(directory.NodeConfigPath(options.Name, block.NodeA)),
+				filepath.Dir(directory.NodeConfigPath(options.Name, block.NodeB)),
 			}, arguments[1:])
 		},
 	}
@@ -124,7 +124,7 @@ func newInitRekeyCommand(directory *provision.Fleet) *cobra.Command {
 		Short: "Revoke a node's key, and issue a new key and certificate",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			var node membership.Node
+			var node block.NodeID
 			if err := node.UnmarshalText([]byte(arguments[1])); err != nil {
 				return err
 			}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
+	"twindisk/internal/control/admin"
 )
 
 func newVolumeSetCommand() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/config"
-	"twindisk/internal/hooks"
-	"twindisk/internal/node"
-	"twindisk/internal/pki"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/hooks"
+	"twindisk/internal/daemon/node"
+	"twindisk/internal/platform/pki"
 )
 
 func newNodeCommand() *cobra.Command {

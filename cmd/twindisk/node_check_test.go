@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/provision"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/provision"
 )
 
 func TestNodeCheckRefusesUnusableAddressOrDirectory(t *testing.T) {
@@ -44,7 +44,7 @@ func TestNodeCheckRefusesUnusableAddressOrDirectory(t *testing.T) {
 		require.NoError(t, fleet.CreatePair(provision.PairOptions{
 			Name: "p", Addresses: [2]string{"127.0.0.2", "127.0.0.3"}, DataDirectory: ".", RunDirectory: "/dev/shm", Configure: test.configure,
 		}))
-		output, exitCode := runCommandLine(t, "", "node", "--check", "--config", fleet.NodeConfigPath("p", membership.NodeA))
+		output, exitCode := runCommandLine(t, "", "node", "--check", "--config", fleet.NodeConfigPath("p", block.NodeA))
 		require.Contains(t, output, test.expected)
 		require.Equal(t, test.expected == "are valid", exitCode == 0, output)
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/config"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
 )
 
 // byteSize is a flag that config.ParseSize reads.

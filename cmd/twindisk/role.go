@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
+	"twindisk/internal/control/admin"
 )
 
 const (

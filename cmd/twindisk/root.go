@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/config"
-	"twindisk/internal/control"
-	"twindisk/internal/version"
+	"twindisk/internal/base/version"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/rpc"
 )
 
 func newRootCommand() *cobra.Command {
@@ -94,7 +94,7 @@ func loadLocalNode(cmd *cobra.Command) (localNode, error) {
 	if err != nil {
 		return localNode{}, err
 	}
-	client := control.NewClient(cfg.ControlSocketPath())
+	client := rpc.NewClient(cfg.ControlSocketPath())
 	client.OnCancel = func() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Cancelling, and waiting for the node's outcome, which its audit log will also have.")
 	}

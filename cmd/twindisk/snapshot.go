@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/snapshot"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/serve/snapshot"
 )
 
 // listedSnapshot is a snapshot as commands print it.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/version"
+	"twindisk/internal/base/version"
+	"twindisk/internal/control/admin"
 )
 
 const (

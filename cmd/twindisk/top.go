@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"twindisk/internal/metrics"
+	"twindisk/internal/daemon/metrics"
 )
 
 const minTopInterval = 100 * time.Millisecond

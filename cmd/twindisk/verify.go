@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/mirror/divergence"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/attachment"
-	"twindisk/internal/hooks"
+	"twindisk/internal/daemon/hooks"
+	"twindisk/internal/serve/attachment"
 )
 
 func newVMsCommand() *cobra.Command {

@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/catalog"
-	"twindisk/internal/config"
-	"twindisk/internal/importer"
-	"twindisk/internal/libvirt"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/catalog"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/importer"
+	"twindisk/internal/tools/libvirt"
 )
 
 // The states of a listedVolume.
@@ -239,7 +239,7 @@ func getProvisioning(cmd *cobra.Command) admin.Provisioning {
 }
 
 func addPathFlags(cmd *cobra.Command, spec *admin.VolumeSpec, usageFormat string) {
-	for _, node := range []membership.Node{membership.NodeA, membership.NodeB} {
+	for _, node := range []block.NodeID{block.NodeA, block.NodeB} {
 		cmd.Flags().StringVar(&spec.Paths[node], "path-"+node.String(), "", fmt.Sprintf(usageFormat, node)+" (default: volumes/NAME.img in its data directory)")
 	}
 }

@@ -8,14 +8,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/control/controltest"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/rpc/rpctest"
 )
 
 func TestCancellationAfterReplyDoesNotFailVolumeCommand(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	path := startFakeNode(t, &controltest.Service{Status: admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096)}}})
+	path := startFakeNode(t, &rpctest.Service{Status: admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096)}}})
 	var output bytes.Buffer
 	root := newRootCommand()
 	root.SetOut(&output)

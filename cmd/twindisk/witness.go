@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twindisk/internal/config"
-	"twindisk/internal/logging"
-	"twindisk/internal/pki"
+	"twindisk/internal/base/logging"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness/server"
 )
 

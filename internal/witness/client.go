@@ -13,10 +13,11 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/pki"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
 )
 
 // Client is one pair's connection to the witness. Any goroutine may use it.
@@ -125,7 +126,7 @@ func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error 
 		bound, conditions := c.revisions.loadBound(), c.listIdentityConditions(stored)
 		var writes []clientv3.Op
 		for node, checkpoint := range checkpoints {
-			key := c.prefix + formatCheckpointKey(membership.Node(node))
+			key := c.prefix + formatCheckpointKey(block.NodeID(node))
 			encoded, err := encodeValue(checkpoint)
 			if err != nil {
 				return err
@@ -263,14 +264,14 @@ func (c *Client) decodeKey(snapshot *membership.Snapshot, key string, value []by
 		snapshot.Record, err = decodeRecord(key, value)
 	case leaseKey:
 		snapshot.Lease, err = decodeValue[membership.Lease](key, value)
-	case formatCheckpointKey(membership.NodeA):
-		snapshot.Checkpoints[membership.NodeA], err = decodeValue[membership.Checkpoint](key, value)
-	case formatCheckpointKey(membership.NodeB):
-		snapshot.Checkpoints[membership.NodeB], err = decodeValue[membership.Checkpoint](key, value)
-	case formatStatusKey(membership.NodeA):
-		snapshot.ServingReports[membership.NodeA] = decodeServingReport(value)
-	case formatStatusKey(membership.NodeB):
-		snapshot.ServingReports[membership.NodeB] = decodeServingReport(value)
+	case formatCheckpointKey(block.NodeA):
+		snapshot.Checkpoints[block.NodeA], err = decodeValue[membership.Checkpoint](key, value)
+	case formatCheckpointKey(block.NodeB):
+		snapshot.Checkpoints[block.NodeB], err = decodeValue[membership.Checkpoint](key, value)
+	case formatStatusKey(block.NodeA):
+		snapshot.ServingReports[block.NodeA] = decodeServingReport(value)
+	case formatStatusKey(block.NodeB):
+		snapshot.ServingReports[block.NodeB] = decodeServingReport(value)
 	}
 	return err
 }

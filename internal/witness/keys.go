@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
 )
 
 // IncarnationKey holds the witness's incarnation ID, as plain text. Every pair may read it.
@@ -37,17 +38,17 @@ func FormatStatePrefix(pair string) string { return formatPairPrefix(pair) + sta
 // IsNodeKey reports whether key is one that the nodes of pair write.
 func IsNodeKey(pair, key string) bool {
 	name, hasPrefix := strings.CutPrefix(key, formatPairPrefix(pair))
-	isKeyOf := func(node membership.Node) bool {
+	isKeyOf := func(node block.NodeID) bool {
 		return name == formatCheckpointKey(node) || name == formatStatusKey(node) || name == formatVolumesKey(node)
 	}
-	return hasPrefix && (name == recordKey || name == leaseKey || name == restoreKey || isKeyOf(membership.NodeA) || isKeyOf(membership.NodeB))
+	return hasPrefix && (name == recordKey || name == leaseKey || name == restoreKey || isKeyOf(block.NodeA) || isKeyOf(block.NodeB))
 }
 
-func formatCheckpointKey(node membership.Node) string {
+func formatCheckpointKey(node block.NodeID) string {
 	return statePrefix + "checkpoint/" + node.String()
 }
 
-func formatStatusKey(node membership.Node) string { return statusPrefix + node.String() }
+func formatStatusKey(node block.NodeID) string { return statusPrefix + node.String() }
 
 type envelope[T any] struct {
 	Version int `json:"version"`

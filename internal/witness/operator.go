@@ -14,9 +14,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/pki"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
 )
 
 // silenceCheckInterval is how often CheckSilence confirms that the witness could store a report.
@@ -83,9 +84,9 @@ func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
 		e.isRemoved = string(value) == removedValue
 	}
 	for node := range e.Summaries {
-		if key == formatStatusKey(membership.Node(node)) {
+		if key == formatStatusKey(block.NodeID(node)) {
 			e.Summaries[node], err = decodeValue[*Summary](key, value)
-		} else if key == formatVolumesKey(membership.Node(node)) {
+		} else if key == formatVolumesKey(block.NodeID(node)) {
 			e.Volumes[node], err = decodeValue[[]ListedVolume](key, value)
 		}
 	}

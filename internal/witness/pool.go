@@ -19,9 +19,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/config"
-	"twindisk/internal/dialer"
-	"twindisk/internal/pki"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/dialer"
+	"twindisk/internal/platform/pki"
 )
 
 const (
@@ -52,7 +52,7 @@ func (m *member) dialSocket(ctx context.Context, _ string) (net.Conn, error) {
 
 // memberPool sends requests to the member that last answered a linearizable read.
 // etcd's own client rotates over all members, so that a paused or partitioned one
-// keeps failing a third of the calls (journal/witness.md).
+// keeps failing a third of the calls (journal/design/witness.md).
 type memberPool struct {
 	members   []*member
 	preferred atomic.Int32

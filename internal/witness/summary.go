@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/membership"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
 )
 
 // StatusInterval is how often a node should call Client.PublishStatus.

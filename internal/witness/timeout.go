@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 )
 
 const (

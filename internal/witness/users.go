@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"twindisk/internal/pki"
+	"twindisk/internal/platform/pki"
 )
 
 // RegisterPair creates the etcd user of pair, confined to the pair's prefix. It is

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 )
 
 // volumeListInterval bounds how long a witness that has lost a list stays without it.
@@ -23,7 +23,7 @@ type volumeList struct {
 	time    time.Time
 }
 
-func formatVolumesKey(node membership.Node) string { return "volumes/" + node.String() }
+func formatVolumesKey(node block.NodeID) string { return "volumes/" + node.String() }
 
 // publishVolumes keeps the list out of the summaries, which every node writes every few seconds.
 func (c *Client) publishVolumes(status admin.Status) error {

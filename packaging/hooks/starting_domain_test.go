@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/libvirt"
+	"twindisk/internal/tools/libvirt"
 )
 
 func TestReaderThatWaitsForASocketInAnotherDirectoryIsWaiting(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/libvirt"
+	"twindisk/internal/tools/libvirt"
 )
 
 func parsePID(t *testing.T, text string) int {

@@ -1,4 +1,4 @@
-/* A Spin model of forced promotions: internal/membership/promotion.go and history.go. ../README.md describes it.
+/* A Spin model of forced promotions: internal/control/membership/promotion.go and history.go. ../README.md describes it.
  * Each NO_ switch removes one rule.
  *
  * Node 0 is the sole node of the first record, and node 1 is excluded. There is no time, so a wait for evidence

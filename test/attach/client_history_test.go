@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/clienthistory"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/clienthistory"
+	"twindisk/internal/platform/store"
 	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )
@@ -21,7 +21,7 @@ import (
 // waitForStoredHistory waits until the history of vm00 in the files of both nodes satisfies condition.
 func (f fixture) waitForStoredHistory(condition func(clienthistory.Volume) bool) {
 	id := f.GetStatus(nodeA).Volumes[0].ID
-	for _, node := range []membership.Node{nodeA, nodeB} {
+	for _, node := range []block.NodeID{nodeA, nodeB} {
 		directory := filepath.Join(f.LoadConfig(node).MetadataDirectory(), "clients")
 		f.WaitUntil("node "+node.String()+" has stored the history", func() bool {
 			history := clienthistory.NewStore(&store.Disk{}, directory, node, slog.New(slog.DiscardHandler))
@@ -39,7 +39,7 @@ func (f fixture) rebootNodes() {
 }
 
 func TestSavedVMIsCheckedAfterASwitchoverOrAReboot(t *testing.T) {
-	for _, primary := range []membership.Node{nodeA, nodeB} {
+	for _, primary := range []block.NodeID{nodeA, nodeB} {
 		for _, isWritten := range []bool{false, true} {
 			t.Run(fmt.Sprintf("primary=%s/written=%t", primary, isWritten), func(t *testing.T) {
 				f := startFixture(t)

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/config"
-	"twindisk/internal/guest/client"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/guest/client"
 )
 
 func (f fixture) openDisk(protocol client.Protocol) *client.Disk {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/attachment"
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/serve/attachment"
 	"twindisk/test/pairtest"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 
@@ -47,12 +47,12 @@ func startHookFixture(t *testing.T, plannedExitStatus string, configure ...func(
 	return f
 }
 
-func (f hookFixture) getPIDPath(node membership.Node, name string) string {
+func (f hookFixture) getPIDPath(node block.NodeID, name string) string {
 	return f.GetPath(node, "vms/"+name+".pid")
 }
 
 // getVMPID returns an empty string for a VM that does not run. A killed QEMU leaves its PID file, and another process may reuse the ID.
-func (f hookFixture) getVMPID(node membership.Node, name string) string {
+func (f hookFixture) getVMPID(node block.NodeID, name string) string {
 	pid := strings.TrimSpace(pairtest.ReadText(f.getPIDPath(node, name)))
 	if pid == "" || !strings.Contains(pairtest.ReadText("/proc/"+pid+"/cmdline"), f.getPIDPath(node, name)) {
 		return ""

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 	"twindisk/test/pairtest"
 )
 

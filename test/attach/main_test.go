@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )
@@ -35,7 +35,7 @@ func startFixture(t *testing.T, configure ...func(*config.Node)) fixture {
 	return fixture{pairtest.Start(t, 1, 16<<20, append([]func(*config.Node){pairtest.DelayTakeover}, configure...)...), t}
 }
 
-func (f fixture) formatURI(node membership.Node, exportName string) string {
+func (f fixture) formatURI(node block.NodeID, exportName string) string {
 	return "nbd+unix:///" + exportName + "?socket=" + f.GetPath(node, "nbd.sock")
 }
 
@@ -54,12 +54,12 @@ func (f fixture) runTool(name string, arguments ...string) string {
 }
 
 // writePattern fills the first block of vm00 with the byte pattern.
-func (f fixture) writePattern(node membership.Node, pattern int) {
+func (f fixture) writePattern(node block.NodeID, pattern int) {
 	f.t.Helper()
 	f.runTool("qemu-io", "-f", "raw", "-c", fmt.Sprintf("write -P %d 0 4k", pattern), f.formatURI(node, "vm00"))
 }
 
-func (f fixture) requirePattern(node membership.Node, pattern int) {
+func (f fixture) requirePattern(node block.NodeID, pattern int) {
 	f.t.Helper()
 	f.runTool("qemu-io", "-r", "-f", "raw", "-c", fmt.Sprintf("read -P %d 0 4k", pattern), f.formatURI(node, "vm00"))
 }
@@ -116,7 +116,7 @@ func (i *interpreter) execute(line string) string {
 func (i *interpreter) kill() { _, _ = i.command.Process.Kill(), i.command.Wait() }
 
 // startLibnbd runs libnbd's Python shell, whose handle h is connected to vm00. The library itself refuses no request.
-func (f fixture) startLibnbd(node membership.Node) *interpreter {
+func (f fixture) startLibnbd(node block.NodeID) *interpreter {
 	return f.startInterpreter(">>> ", "/usr/bin/python3", "-u", "-i", "-c", fmt.Sprintf(`
 import nbd
 def connect():

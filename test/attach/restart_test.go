@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )

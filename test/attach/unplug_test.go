@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 )
 
 // The new daemon cannot answer a request that the old one has consumed, so QEMU must reconnect and repeat it.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 
@@ -174,7 +174,7 @@ func TestSwitchoverWaitsForOnPromote(t *testing.T) {
 	f := startFixture(t, func(settings *config.Node) {
 		settings.OnPromote = prependToHook([]string{"true"}, "sleep 2; echo $TWINDISK_TERM >term")
 	})
-	for _, primary := range []membership.Node{nodeB, nodeA} {
+	for _, primary := range []block.NodeID{nodeB, nodeA} {
 		require.NoError(t, os.RemoveAll(f.GetPath(primary, "term")))
 		f.RunCommand(nodeA, 0, "switchover")
 		require.FileExists(t, f.GetPath(primary, "term"))

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 

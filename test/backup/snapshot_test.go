@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/config"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/witness"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/history"
 )
 

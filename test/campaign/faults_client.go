@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/admin"
+	"twindisk/internal/control/admin"
 	"twindisk/test/history"
 )
 

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/history"
 )
 

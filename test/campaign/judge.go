@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/history"
 )
 

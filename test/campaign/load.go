@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twindisk/internal/cluster"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/history"
 )
 

@@ -14,13 +14,13 @@ import (
 	"syscall"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/control"
-	"twindisk/internal/divergence"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/rpc"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )
@@ -37,7 +37,7 @@ const (
 type node struct {
 	process
 	config                  *config.Node
-	admin                   *control.Client
+	admin                   *rpc.Client
 	peerProxy, witnessProxy *Proxy
 	peer                    *node
 }
@@ -89,7 +89,7 @@ func startPair(ctx context.Context, options Options, directory string) *pair {
 	p.witness = process{name: "witness", configPath: cluster.WitnessConfigPath(directory), start: cluster.StartWitness}
 	p.startProcess(&p.witness)
 	for index, created := range p.nodes {
-		created.peer, created.admin = p.nodes[1-index], control.NewClient(created.config.ControlSocketPath())
+		created.peer, created.admin = p.nodes[1-index], rpc.NewClient(created.config.ControlSocketPath())
 	}
 	p.startNodes(p.nodes[:]...)
 	p.waitUntilInSync()
@@ -153,7 +153,7 @@ func (p *pair) createCluster() (err error) {
 		return err
 	}
 	for index := range p.nodes {
-		if p.nodes[index], err = p.insertProxies(cluster.NodeConfigPath(p.directory, 0, membership.Node(index))); err != nil {
+		if p.nodes[index], err = p.insertProxies(cluster.NodeConfigPath(p.directory, 0, block.NodeID(index))); err != nil {
 			return err
 		}
 	}

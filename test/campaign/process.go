@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"twindisk/internal/cluster"
+	"twindisk/internal/tools/cluster"
 )
 
 // process is a node or a witness that a pair starts and stops.

@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )

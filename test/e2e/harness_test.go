@@ -17,12 +17,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/rangeset"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
@@ -129,13 +129,13 @@ func (p *pair) requireIdenticalCopies() {
 type node struct {
 	t         *testing.T
 	pair      *pairtest.Pair
-	id        membership.Node
+	id        block.NodeID
 	directory string
 	settings  *config.Node
 	service   admin.Service
 }
 
-func (p *pair) loadNode(id membership.Node) *node {
+func (p *pair) loadNode(id block.NodeID) *node {
 	settings, err := config.LoadNode(p.GetPath(id, "node.toml"))
 	require.NoError(p.t, err)
 	return &node{t: p.t, pair: p.Pair, id: id, directory: p.GetPath(id, ""), settings: settings, service: p.GetService(id)}

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )

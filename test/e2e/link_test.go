@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
-	"twindisk/internal/wire"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/mirror/wire"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 )
 
@@ -90,7 +90,7 @@ func (p *flippingProxy) forward(source net.Conn, target string) {
 func (p *flippingProxy) startPair(t *testing.T, plaintext bool) *pair {
 	return startPair(t, cluster.Options{Volumes: 1, Plaintext: plaintext, Configure: func(settings *config.Node) {
 		setLongTimeouts(settings)
-		if settings.Node == membership.NodeA {
+		if settings.Node == block.NodeA {
 			settings.PeerAddress = p.listen(t, settings.PeerAddress)
 		}
 	}})

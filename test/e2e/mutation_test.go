@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/guest/client"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 	"twindisk/test/program"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
+	"twindisk/internal/tools/cluster"
 )
 
 func TestCleanRestartFailsNoNBDRequest(t *testing.T) {

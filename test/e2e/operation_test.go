@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/pki"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 

@@ -21,13 +21,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
-	"twindisk/internal/nbd"
-	"twindisk/internal/pki"
-	"twindisk/internal/transport"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/platform/transport"
+	"twindisk/internal/serve/nbd"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/internal/witness"
 	"twindisk/test/pairtest"
 )
@@ -100,7 +101,7 @@ func TestForeignCredentialsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, response.Get().Kvs, 1, "the pair's own certificate reads recordKey")
 
-	otherPair, err := config.LoadNode(cluster.NodeConfigPath(p.Directory, 1, membership.NodeA))
+	otherPair, err := config.LoadNode(cluster.NodeConfigPath(p.Directory, 1, block.NodeA))
 	require.NoError(t, err)
 	anonymous := &tls.Config{RootCAs: loadTLS(p.a.settings.TLS).RootCAs}
 	for _, operation := range []clientv3.Op{
@@ -114,7 +115,7 @@ func TestForeignCredentialsAreRefused(t *testing.T) {
 
 	// The header names no current session, so that the accepted one has no effect either.
 	hello := encodeFields(t, binary.BigEndian, transport.ProtocolVersion, false, transport.ConnectionHeader{ControlID: 1, LinkID: 1})
-	_, peerTLS, err := pki.NewReplicationConfigs(p.a.settings.TLS, "pair0", membership.NodeA)
+	_, peerTLS, err := pki.NewReplicationConfigs(p.a.settings.TLS, "pair0", block.NodeA)
 	require.NoError(t, err)
 	greetSecondary := func(settings *tls.Config) (reply string) {
 		settings.ServerName = peerTLS.ServerName

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/provision"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 	"twindisk/test/pairtest"
 )
 

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/guest/client"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 )
 

@@ -16,9 +16,9 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 

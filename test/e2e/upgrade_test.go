@@ -13,11 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
-	"twindisk/internal/rangeset"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 )
 
@@ -30,7 +29,7 @@ type upgradeCase struct {
 	// isDegraded keeps the secondary stopped until the primary has been upgraded.
 	isDegraded bool
 	// powerLossNodes lose power under load, before the upgrade.
-	powerLossNodes []membership.Node
+	powerLossNodes []block.NodeID
 	// protocol is that of the simulated guests, unless it is empty.
 	protocol client.Protocol
 }
@@ -46,10 +45,10 @@ func TestUpgradeFromEarlierRelease(t *testing.T) {
 		"after a crash":                       {signal: syscall.SIGKILL},
 		"degraded, after a crash":             {signal: syscall.SIGKILL, isDegraded: true},
 		"on NBD":                              {signal: syscall.SIGKILL, protocol: client.NBD},
-		"after a power loss of the secondary": {signal: syscall.SIGTERM, powerLossNodes: []membership.Node{pairtest.B}},
-		"after a power loss of the primary":   {signal: syscall.SIGTERM, powerLossNodes: []membership.Node{pairtest.A}},
-		"degraded, after a power loss of the secondary": {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []membership.Node{pairtest.B}},
-		"degraded, after a power loss of the primary":   {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []membership.Node{pairtest.A}},
+		"after a power loss of the secondary": {signal: syscall.SIGTERM, powerLossNodes: []block.NodeID{pairtest.B}},
+		"after a power loss of the primary":   {signal: syscall.SIGTERM, powerLossNodes: []block.NodeID{pairtest.A}},
+		"degraded, after a power loss of the secondary": {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []block.NodeID{pairtest.B}},
+		"degraded, after a power loss of the primary":   {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []block.NodeID{pairtest.A}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -59,7 +58,7 @@ func TestUpgradeFromEarlierRelease(t *testing.T) {
 }
 
 // losePowerUnderLoad returns the survivor once it serves alone.
-func (p *pair) losePowerUnderLoad(id membership.Node) *node {
+func (p *pair) losePowerUnderLoad(id block.NodeID) *node {
 	guests := p.a.startLoad(2, "--failover-dir", p.b.directory)
 	p.KillNodes(id)
 	p.LosePower(0, id)

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	daemon "twindisk/internal/node"
+	"twindisk/internal/daemon/config"
+	daemon "twindisk/internal/daemon/node"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 

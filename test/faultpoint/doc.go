@@ -1,4 +1,4 @@
-// Package faultpoint proves that each fault point of internal/faultpoint makes a test fail.
+// Package faultpoint proves that each fault point of internal/base/faultpoint makes a test fail.
 //
 // Each line of testdata/*.txt names a fault point, a package directory and a test or subtest:
 //

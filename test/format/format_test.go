@@ -17,10 +17,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
@@ -74,7 +73,7 @@ func restoreArchive(t *testing.T, archivePath string) *pairtest.Pair {
 }
 
 // listReports gives each of node's reports as "VOLUME FIRST+COUNT CAUSE DAMAGED_NODE REPAIRED".
-func listReports(p *pairtest.Pair, node membership.Node) (lines []string) {
+func listReports(p *pairtest.Pair, node block.NodeID) (lines []string) {
 	for _, report := range p.ListReports(node) {
 		lines = append(lines, fmt.Sprint(report.Volume, " ", report.FirstBlock, "+", report.BlockCount, " ", report.Cause, " ", report.DamagedNode, " ", report.Repaired))
 	}
@@ -113,7 +112,7 @@ func checkArchive(t *testing.T, archivePath string) {
 	vm00, vm01 := generateBlocks(0, vm00BlockCount, mirroredVersion), generateBlocks(0, vm01BlockCount, mirroredVersion)
 	copy(vm00[firstDirtyBlock*block.Size:], generateBlocks(firstDirtyBlock, dirtyBlockCount, degradedVersion))
 	copy(vm01[suspectBlock*block.Size:], generateBlocks(suspectBlock, 1, degradedVersion))
-	requireContent := func(primary membership.Node) {
+	requireContent := func(primary block.NodeID) {
 		const lostOffset = lostBlock * block.Size
 		p.RequireContent(primary, "vm00", 0, vm00[:lostOffset])
 		p.RequireContent(primary, "vm00", lostOffset+block.Size, vm00[lostOffset+block.Size:])

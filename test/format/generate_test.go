@@ -10,9 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/envelope"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/storage/envelope"
 	"twindisk/test/pairtest"
 )
 
@@ -58,7 +57,7 @@ func writeArchive(t *testing.T, archivePath string) {
 	write := func(volume string, first, count int, version byte) {
 		p.WriteVolume(nodeA, volume, int64(first)*block.Size, generateBlocks(first, count, version))
 	}
-	damage := func(node membership.Node, index int) {
+	damage := func(node block.NodeID, index int) {
 		p.WriteImage(p.GetImagePath(node, "vm00"), int64(index)*block.Size, generateBlocks(index, 1, damagedVersion))
 	}
 	stopNodeB := func() {

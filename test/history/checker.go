@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 )
 
 // Tick is a position in one volume's total order of events. 0 means "never".

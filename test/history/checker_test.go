@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 )
 
 // script builds a synthetic history of one-block requests. Each event takes one second.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/divergence"
+	"twindisk/internal/mirror/divergence"
 )
 
 // Damage is a block of one node's image that a test has overwritten, or replaced by an earlier version.

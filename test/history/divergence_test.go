@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 const (
-	nodeA, nodeB           = membership.NodeA, membership.NodeB
+	nodeA, nodeB           = block.NodeA, block.NodeB
 	mismatch, readError    = divergence.ChecksumMismatch, divergence.ReadError
 	unverified, noGoodCopy = divergence.Unverified, divergence.NoGoodCopy
 )
@@ -21,7 +21,7 @@ type reportTest struct {
 	expected []Rule
 }
 
-func newReport(firstBlock, blockCount int64, node membership.Node, cause divergence.Cause) divergence.Report {
+func newReport(firstBlock, blockCount int64, node block.NodeID, cause divergence.Cause) divergence.Report {
 	return divergence.Report{Volume: "vm00", Offset: firstBlock * BlockSize, Length: blockCount * BlockSize, DamagedNode: &node, Cause: cause}
 }
 

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 )
 
 const (

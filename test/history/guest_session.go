@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 )
 
 const (

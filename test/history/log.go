@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 )
 
 // EventKind is the kind of an Event.

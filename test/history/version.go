@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 )
 
 // initialWrite stands for the zeros of a new volume.

@@ -3,7 +3,7 @@ package history
 import (
 	"math/rand/v2"
 
-	"twindisk/internal/guest/client"
+	"twindisk/internal/tools/guest/client"
 )
 
 // ExtentSize is the size of one contiguous part of a working set, and of the largest request.

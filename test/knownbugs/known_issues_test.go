@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// knownIssuePattern matches the start of a known issue in the README, with its ID and its file in the journal.
-var knownIssuePattern = regexp.MustCompile(`(?m)^\| \[([A-Z]\d+)\]\((journal/[^)]+)\)`)
+// knownIssuePattern matches the start of a known issue in docs/known-issues.md, with its ID and its file in the journal.
+var knownIssuePattern = regexp.MustCompile(`(?m)^\| \[([A-Z]\d+)\]\(\.\./(journal/[^)]+)\)`)
 
 func listKnownIssues(t *testing.T, section string) (ids []string) {
 	for _, match := range knownIssuePattern.FindAllStringSubmatch(section, -1) {
@@ -23,9 +23,9 @@ func listKnownIssues(t *testing.T, section string) (ids []string) {
 }
 
 func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	shown, suspected, _ := strings.Cut(string(readme), "### Suspected")
+	shown, suspected, _ := strings.Cut(string(page), "## Suspected")
 	listKnownIssues(t, suspected)
 	var ids, scripts []string
 	for _, failure := range listExpectedFailures(t) {

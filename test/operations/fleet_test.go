@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/fleet"
-	"twindisk/internal/provision"
+	"twindisk/internal/tools/provision"
+	"twindisk/internal/witness/fleet"
 	"twindisk/test/pairtest"
 )
 

@@ -14,10 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
-	"twindisk/internal/fleet"
-	"twindisk/internal/pki"
-	"twindisk/internal/provision"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/tools/provision"
+	"twindisk/internal/witness/fleet"
 	"twindisk/test/pairtest"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/pki"
+	"twindisk/internal/platform/pki"
 	"twindisk/test/pairtest"
 )
 

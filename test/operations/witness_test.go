@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"twindisk/internal/config"
-	"twindisk/internal/pki"
-	"twindisk/internal/provision"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/tools/provision"
 	"twindisk/internal/witness"
 	"twindisk/test/pairtest"
 )

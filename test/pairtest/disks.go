@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/bufferpool"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/bufferpool"
+	"twindisk/internal/tools/guest/client"
 )
 
 // GenerateData returns length pseudo-random bytes, which depend only on seed.
@@ -61,7 +61,7 @@ func (p *Pair) RequireIdentical(volumes ...string) {
 }
 
 // OpenDisk attaches to a volume on node over NBD. The caller closes the disk.
-func (p *Pair) OpenDisk(node membership.Node, volume string) *client.Disk {
+func (p *Pair) OpenDisk(node block.NodeID, volume string) *client.Disk {
 	p.t.Helper()
 	disk, err := client.Open(client.NodeTarget(client.NBD, p.GetPath(node, ""), volume), client.Options{})
 	require.NoError(p.t, err)
@@ -69,7 +69,7 @@ func (p *Pair) OpenDisk(node membership.Node, volume string) *client.Disk {
 }
 
 // WriteVolume writes and flushes data as a guest.
-func (p *Pair) WriteVolume(node membership.Node, volume string, offset int64, data []byte) {
+func (p *Pair) WriteVolume(node block.NodeID, volume string, offset int64, data []byte) {
 	p.t.Helper()
 	disk := p.OpenDisk(node, volume)
 	defer disk.Close()
@@ -78,7 +78,7 @@ func (p *Pair) WriteVolume(node membership.Node, volume string, offset int64, da
 }
 
 // ReadVolume reads as a guest.
-func (p *Pair) ReadVolume(node membership.Node, volume string, offset int64, length int) ([]byte, error) {
+func (p *Pair) ReadVolume(node block.NodeID, volume string, offset int64, length int) ([]byte, error) {
 	p.t.Helper()
 	disk, data := p.OpenDisk(node, volume), make([]byte, length)
 	defer disk.Close()
@@ -86,7 +86,7 @@ func (p *Pair) ReadVolume(node membership.Node, volume string, offset int64, len
 }
 
 // RequireContent requires that a guest reads expected at offset.
-func (p *Pair) RequireContent(node membership.Node, volume string, offset int64, expected []byte) {
+func (p *Pair) RequireContent(node block.NodeID, volume string, offset int64, expected []byte) {
 	p.t.Helper()
 	data, err := p.ReadVolume(node, volume, offset, len(expected))
 	require.NoError(p.t, err)

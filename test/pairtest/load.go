@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/guest"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/tools/guest"
 )
 
 // Load is a running twindisk-guest.
@@ -28,7 +28,7 @@ type Load struct {
 }
 
 // StartGuests runs `peak`, or what flags select, on the first volumeCount volumes of node.
-func (p *Pair) StartGuests(node membership.Node, volumeCount int, flags ...string) *Load {
+func (p *Pair) StartGuests(node block.NodeID, volumeCount int, flags ...string) *Load {
 	p.t.Helper()
 	l := &Load{t: p.t, progressPath: filepath.Join(p.t.TempDir(), "progress")}
 	progress, err := os.Create(l.progressPath)

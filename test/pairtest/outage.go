@@ -10,22 +10,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/provision"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 	"twindisk/test/campaign/powerloss"
 )
 
 // LoadConfig returns node's settings.
-func (p *Pair) LoadConfig(node membership.Node) *config.Node {
+func (p *Pair) LoadConfig(node block.NodeID) *config.Node {
 	settings, err := config.LoadNode(p.GetPath(node, "node.toml"))
 	require.NoError(p.t, err)
 	return settings
 }
 
 // KillNodes kills nodes at the same instant: none of them notices the end of another.
-func (p *Pair) KillNodes(nodes ...membership.Node) {
+func (p *Pair) KillNodes(nodes ...block.NodeID) {
 	for _, node := range nodes {
 		require.NoError(p.t, syscall.Kill(ReadPID(p.t, p.GetPath(node, "node.pid")), syscall.SIGSTOP))
 	}
@@ -34,7 +34,7 @@ func (p *Pair) KillNodes(nodes ...membership.Node) {
 
 // LosePower takes the volatile state from stopped nodes. In a build with program.PowerLoss,
 // seed also selects the unsynced changes that they lose.
-func (p *Pair) LosePower(seed uint64, nodes ...membership.Node) (total powerloss.Loss) {
+func (p *Pair) LosePower(seed uint64, nodes ...block.NodeID) (total powerloss.Loss) {
 	for _, node := range nodes {
 		loss, err := powerloss.Apply(p.LoadConfig(node), rand.New(rand.NewPCG(seed, uint64(node))))
 		require.NoError(p.t, err)

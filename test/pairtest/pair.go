@@ -21,23 +21,23 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/control"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/rpc"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/program"
 )
 
 // The nodes of a pair.
 const (
-	A = membership.NodeA
-	B = membership.NodeB
+	A = block.NodeA
+	B = block.NodeB
 )
 
 // Nodes lists both nodes.
-var Nodes = []membership.Node{A, B}
+var Nodes = []block.NodeID{A, B}
 
 // WaitTimeout bounds each wait. It allows for a heavily loaded machine. Only TestMain may change it.
 var WaitTimeout = 90 * time.Second
@@ -163,12 +163,12 @@ func (p *Pair) LogState() {
 }
 
 // GetPath returns a path in node's directory.
-func (p *Pair) GetPath(node membership.Node, name string) string {
+func (p *Pair) GetPath(node block.NodeID, name string) string {
 	return filepath.Join(cluster.NodeDirectory(p.Directory, 0, node), name)
 }
 
 // GetImagePath returns the default path of a volume's image.
-func (p *Pair) GetImagePath(node membership.Node, volume string) string {
+func (p *Pair) GetImagePath(node block.NodeID, volume string) string {
 	return p.GetPath(node, "volumes/"+volume+".img")
 }
 
@@ -185,7 +185,7 @@ func (c *Command) AwaitExitCode() int {
 }
 
 // StartCommand starts `twindisk arguments...` for node.
-func (p *Pair) StartCommand(node membership.Node, arguments ...string) *Command {
+func (p *Pair) StartCommand(node block.NodeID, arguments ...string) *Command {
 	arguments = append([]string{"--config=" + p.GetPath(node, "node.toml")}, arguments...)
 	command := &Command{Cmd: exec.CommandContext(p.t.Context(), p.Executable, arguments...)}
 	command.Stdout, command.Stderr = &command.Output, &command.ErrorOutput
@@ -194,7 +194,7 @@ func (p *Pair) StartCommand(node membership.Node, arguments ...string) *Command 
 }
 
 // RunCommand requires exitCode of a command, and returns its standard output.
-func (p *Pair) RunCommand(node membership.Node, exitCode int, arguments ...string) []byte {
+func (p *Pair) RunCommand(node block.NodeID, exitCode int, arguments ...string) []byte {
 	p.t.Helper()
 	command := p.StartCommand(node, arguments...)
 	require.Equal(p.t, exitCode, command.AwaitExitCode(), "%q: %.2000s%s", arguments, &command.Output, &command.ErrorOutput)
@@ -202,7 +202,7 @@ func (p *Pair) RunCommand(node membership.Node, exitCode int, arguments ...strin
 }
 
 // RequireRefusal requires that a command fails with an error that contains message.
-func (p *Pair) RequireRefusal(node membership.Node, message string, arguments ...string) {
+func (p *Pair) RequireRefusal(node block.NodeID, message string, arguments ...string) {
 	p.t.Helper()
 	command := p.StartCommand(node, arguments...)
 	require.Equal(p.t, 2, command.AwaitExitCode(), "%q: %s%s", arguments, &command.Output, &command.ErrorOutput)
@@ -210,24 +210,24 @@ func (p *Pair) RequireRefusal(node membership.Node, message string, arguments ..
 }
 
 // RunScan runs `verify run` or `repair`, and returns its result.
-func (p *Pair) RunScan(node membership.Node, exitCode int, arguments ...string) (result admin.ScanResult) {
+func (p *Pair) RunScan(node block.NodeID, exitCode int, arguments ...string) (result admin.ScanResult) {
 	p.t.Helper()
 	require.NoError(p.t, json.Unmarshal(p.RunCommand(node, exitCode, append(arguments, "--json")...), &result))
 	return result
 }
 
 // ListReports returns node's stored reports.
-func (p *Pair) ListReports(node membership.Node) []divergence.Report {
+func (p *Pair) ListReports(node block.NodeID) []divergence.Report {
 	return p.RunScan(node, 0, "verify", "report").Divergences
 }
 
 // GetService returns a client of node's control socket.
-func (p *Pair) GetService(node membership.Node) admin.Service {
-	return control.NewClient(p.GetPath(node, "control.sock"))
+func (p *Pair) GetService(node block.NodeID) admin.Service {
+	return rpc.NewClient(p.GetPath(node, "control.sock"))
 }
 
 // GetStatus returns node's status, which is empty if it does not answer.
-func (p *Pair) GetStatus(node membership.Node) admin.Status {
+func (p *Pair) GetStatus(node block.NodeID) admin.Status {
 	ctx, cancel := context.WithTimeout(context.Background(), WaitTimeout) // Clean-up functions call this too.
 	defer cancel()
 	status, _ := p.GetService(node).GetStatus(ctx)
@@ -249,7 +249,7 @@ func (p *Pair) WaitUntil(description string, condition func() bool) {
 }
 
 // IsInSync reports that either node could take over.
-func (p *Pair) IsInSync() (primary membership.Node, isInSync bool) {
+func (p *Pair) IsInSync() (primary block.NodeID, isInSync bool) {
 	a, b := p.GetStatus(A), p.GetStatus(B)
 	if primary = A; b.Serving {
 		primary = B
@@ -260,7 +260,7 @@ func (p *Pair) IsInSync() (primary membership.Node, isInSync bool) {
 }
 
 // AwaitInSync waits until either node could take over, and returns the primary.
-func (p *Pair) AwaitInSync() (primary membership.Node) {
+func (p *Pair) AwaitInSync() (primary block.NodeID) {
 	p.t.Helper()
 	p.WaitUntil("the pair is in sync", func() (isInSync bool) {
 		primary, isInSync = p.IsInSync()
@@ -270,7 +270,7 @@ func (p *Pair) AwaitInSync() (primary membership.Node) {
 }
 
 // AwaitProven waits until the pair is in sync and has checked both images, and returns the primary.
-func (p *Pair) AwaitProven() (primary membership.Node) {
+func (p *Pair) AwaitProven() (primary block.NodeID) {
 	p.t.Helper()
 	p.WaitUntil("the pair has checked both images", func() (isInSync bool) {
 		primary, isInSync = p.IsInSync()
@@ -280,7 +280,7 @@ func (p *Pair) AwaitProven() (primary membership.Node) {
 }
 
 // MakePrimary waits until the pair is in sync, and switches over unless node is the primary.
-func (p *Pair) MakePrimary(node membership.Node) {
+func (p *Pair) MakePrimary(node block.NodeID) {
 	p.t.Helper()
 	if primary := p.AwaitInSync(); primary != node {
 		p.RunCommand(primary, 0, "switchover")
@@ -289,7 +289,7 @@ func (p *Pair) MakePrimary(node membership.Node) {
 }
 
 // AwaitDegraded waits until node serves alone.
-func (p *Pair) AwaitDegraded(node membership.Node) {
+func (p *Pair) AwaitDegraded(node block.NodeID) {
 	p.t.Helper()
 	p.WaitUntil("one node serves alone", func() bool {
 		status := p.GetStatus(node)
@@ -326,7 +326,7 @@ func hasExited(processID int) bool {
 }
 
 // StopNodes sends signal to nodes, and waits for their processes to end.
-func (p *Pair) StopNodes(signal syscall.Signal, nodes ...membership.Node) {
+func (p *Pair) StopNodes(signal syscall.Signal, nodes ...block.NodeID) {
 	var pidPaths []string
 	for _, node := range nodes {
 		pidPaths = append(pidPaths, p.GetPath(node, "node.pid"))
@@ -335,7 +335,7 @@ func (p *Pair) StopNodes(signal syscall.Signal, nodes ...membership.Node) {
 }
 
 // StartNodes starts stopped nodes, and waits until they answer.
-func (p *Pair) StartNodes(nodes ...membership.Node) {
+func (p *Pair) StartNodes(nodes ...block.NodeID) {
 	p.t.Helper()
 	for _, node := range nodes {
 		_, err := cluster.StartNode(p.Executable, p.GetPath(node, "node.toml"))
@@ -347,7 +347,7 @@ func (p *Pair) StartNodes(nodes ...membership.Node) {
 }
 
 // RestartSoleNode cleanly restarts a node that serves alone. Its images then hold every write, and its log no payload.
-func (p *Pair) RestartSoleNode(node membership.Node) {
+func (p *Pair) RestartSoleNode(node block.NodeID) {
 	p.t.Helper()
 	p.StopNodes(syscall.SIGTERM, node)
 	p.StartNodes(node)
@@ -355,7 +355,7 @@ func (p *Pair) RestartSoleNode(node membership.Node) {
 }
 
 // RestartNodes stops nodes with signal, starts them, and returns the primary once the pair is in sync.
-func (p *Pair) RestartNodes(signal syscall.Signal, nodes ...membership.Node) membership.Node {
+func (p *Pair) RestartNodes(signal syscall.Signal, nodes ...block.NodeID) block.NodeID {
 	p.t.Helper()
 	p.StopNodes(signal, nodes...)
 	p.StartNodes(nodes...)

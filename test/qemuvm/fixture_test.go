@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/attachment"
-	"twindisk/internal/block/blocktest"
-	"twindisk/internal/eventloop"
-	"twindisk/internal/logtest"
-	"twindisk/internal/store"
-	"twindisk/internal/vhostuser"
+	"twindisk/internal/base/block/blocktest"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/logtest"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/vhostuser"
 	"twindisk/test/qemuvm"
 )
 

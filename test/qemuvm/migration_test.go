@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 	"twindisk/test/qemuvm"
 )
 

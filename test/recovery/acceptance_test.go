@@ -7,8 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
@@ -16,7 +15,7 @@ import (
 // Each write has a durable record before it changes an image. So no outage excuses content that matches no checksum in a block without one.
 
 func TestDamageIsNotServedWhenPeerReturnsEmptyAfterOutage(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+	runForEachNode(t, func(t *testing.T, damaged block.NodeID) {
 		p := startMarkedPair(t)
 		p.cutPower(pairtest.Nodes...)
 		p.replaceOldBlocks("damage", damaged)
@@ -29,7 +28,7 @@ func TestDamageIsNotServedWhenPeerReturnsEmptyAfterOutage(t *testing.T) {
 }
 
 func TestDamageIsNotServedWhenPeerLosesItsImageInOutage(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+	runForEachNode(t, func(t *testing.T, damaged block.NodeID) {
 		p := startMarkedPair(t)
 		p.cutPower(pairtest.Nodes...)
 		p.replaceOldBlocks("damage", damaged)
@@ -41,7 +40,7 @@ func TestDamageIsNotServedWhenPeerLosesItsImageInOutage(t *testing.T) {
 }
 
 func TestDamageIsNotServedWhenPeerLosesItsLogsInOutage(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, forgetful membership.Node) {
+	runForEachNode(t, func(t *testing.T, forgetful block.NodeID) {
 		p := startMarkedPair(t)
 		p.cutPower(pairtest.Nodes...)
 		p.replaceOldBlocks("damage", pairtest.Nodes...)
@@ -53,7 +52,7 @@ func TestDamageIsNotServedWhenPeerLosesItsLogsInOutage(t *testing.T) {
 }
 
 func TestIntactCopyWithoutItsLogsRepairsDamageAfterOutage(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+	runForEachNode(t, func(t *testing.T, damaged block.NodeID) {
 		p := startMarkedPair(t)
 		p.cutPower(pairtest.Nodes...)
 		damage := p.replaceOldBlocks("damage", damaged)
@@ -68,7 +67,7 @@ func TestForcedPromotionAfterOutageReleasesNoDamage(t *testing.T) {
 	t.Parallel()
 	for name, readsAlone := range map[string]bool{"read before the rejoin": true, "read after the rejoin": false} {
 		t.Run(name, func(t *testing.T) {
-			runForSampledNode(t, func(t *testing.T, damaged membership.Node) {
+			runForSampledNode(t, func(t *testing.T, damaged block.NodeID) {
 				p := startMarkedPair(t)
 				p.cutPower(pairtest.Nodes...)
 				p.replaceOldBlocks("damage", damaged)
@@ -187,7 +186,7 @@ func TestDamageOnBothNodesIsNotAcceptedAfterOutageInMarkedRegion(t *testing.T) {
 }
 
 func TestGoodCopyReplacesUnlistedWriteAndKeepsItsBytes(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, node membership.Node) {
+	runForEachNode(t, func(t *testing.T, node block.NodeID) {
 		p := startMarkedPair(t)
 		p.cutPower(pairtest.Nodes...)
 		unlisted := p.replaceOldBlocks("unlisted", node)
@@ -210,7 +209,7 @@ func TestTruncationOfBothImagesIsNotAcceptedAfterOutage(t *testing.T) {
 }
 
 func TestDamageIsNotAcceptedWhenPeerReturnsWithOldDiskAfterOutage(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, restored membership.Node) {
+	runForEachNode(t, func(t *testing.T, restored block.NodeID) {
 		p := startMarkedPair(t)
 		p.KillNodes(pairtest.Nodes...)
 		restore := p.backUpMetadata(restored)

@@ -10,8 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
@@ -43,16 +42,16 @@ func (p *filledPair) degrade() {
 	p.AwaitDegraded(nodeA)
 }
 
-func (p *filledPair) cutPower(nodes ...membership.Node) {
+func (p *filledPair) cutPower(nodes ...block.NodeID) {
 	p.KillNodes(nodes...)
 	p.LosePower(*matrixSeed, nodes...)
 }
 
-func (p *filledPair) damageBlock(node membership.Node, index int) {
+func (p *filledPair) damageBlock(node block.NodeID, index int) {
 	p.WriteImage(p.GetImagePath(node, "vm00"), int64(index)*block.Size, generateBlocks("damage", index, 1, node.String()))
 }
 
-func (p *filledPair) setDiskFault(node membership.Node, kind powerloss.FaultKind) {
+func (p *filledPair) setDiskFault(node block.NodeID, kind powerloss.FaultKind) {
 	require.NoError(p.t, powerloss.SetFault(p.LoadConfig(node), powerloss.Fault{Kind: kind, ImagesOnly: kind != ""}))
 }
 
@@ -61,7 +60,7 @@ func (p *filledPair) setDiskFault(node membership.Node, kind powerloss.FaultKind
 func (p *filledPair) requireBlocks(firstLostIndex, lostCount int) map[blockID]bool {
 	p.t.Helper()
 	primary := p.AwaitInSync()
-	for _, node := range []membership.Node{primary, primary.Peer()} {
+	for _, node := range []block.NodeID{primary, primary.Peer()} {
 		p.MakePrimary(node)
 		disk, data := p.OpenDisk(node, "vm00"), make([]byte, readLength*block.Size)
 		for index := 0; index < filledBlockCount; {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/metadata"
+	"twindisk/internal/base/block"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/campaign/powerloss"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )

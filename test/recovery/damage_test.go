@@ -12,9 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
+	"twindisk/internal/base/block"
+	"twindisk/internal/storage/metadata"
 )
 
 // damage is what happens to a file of a stopped node.
@@ -80,7 +79,7 @@ func (s *scenario) findNewVolumeID() string {
 	return ""
 }
 
-func (s *scenario) listTargetPaths(node membership.Node, target string) []string {
+func (s *scenario) listTargetPaths(node block.NodeID, target string) []string {
 	name, hasMirror := strings.CutSuffix(strings.Replace(target, idPlaceholder, s.volumeIDs[0], 1), bothCopies)
 	if hasMirror {
 		return []string{s.GetPath(node, name), s.GetPath(node, name+metadata.MirrorSuffix)}
@@ -107,7 +106,7 @@ func readFiles(t *testing.T, pattern string) (content []byte) {
 	return content
 }
 
-func (s *scenario) readTarget(node membership.Node) (contents [][]byte) {
+func (s *scenario) readTarget(node block.NodeID) (contents [][]byte) {
 	for _, path := range s.listTargetPaths(node, s.target) {
 		contents = append(contents, readFile(s.t, path))
 	}

@@ -9,9 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
@@ -40,7 +39,7 @@ func startMarkedPair(t *testing.T) *filledPair {
 }
 
 // runForEachNode runs test once with each node.
-func runForEachNode(t *testing.T, test func(t *testing.T, node membership.Node)) {
+func runForEachNode(t *testing.T, test func(t *testing.T, node block.NodeID)) {
 	t.Parallel()
 	for _, node := range pairtest.Nodes {
 		t.Run(node.String(), func(t *testing.T) { test(t, node) })
@@ -48,7 +47,7 @@ func runForEachNode(t *testing.T, test func(t *testing.T, node membership.Node))
 }
 
 // runForSampledNode is runForEachNode for the rows of a table. Without -full, the row's name and -seed select one node.
-func runForSampledNode(t *testing.T, test func(t *testing.T, node membership.Node)) {
+func runForSampledNode(t *testing.T, test func(t *testing.T, node block.NodeID)) {
 	if *isFull {
 		runForEachNode(t, test)
 		return
@@ -57,7 +56,7 @@ func runForSampledNode(t *testing.T, test func(t *testing.T, node membership.Nod
 }
 
 // replaceOldBlocks puts version into the images of nodes.
-func (p *filledPair) replaceOldBlocks(version string, nodes ...membership.Node) []byte {
+func (p *filledPair) replaceOldBlocks(version string, nodes ...block.NodeID) []byte {
 	data := generateBlocks("vm00", firstOldIndex, oldCount, version)
 	for _, node := range nodes {
 		p.WriteImage(p.GetImagePath(node, "vm00"), firstOldIndex*block.Size, data)
@@ -67,7 +66,7 @@ func (p *filledPair) replaceOldBlocks(version string, nodes ...membership.Node) 
 
 func (p *filledPair) expectOldBlocks(data []byte) { copy(p.expected[firstOldIndex*block.Size:], data) }
 
-func (p *filledPair) requireOldBlocksInImage(node membership.Node, version string) {
+func (p *filledPair) requireOldBlocksInImage(node block.NodeID, version string) {
 	p.t.Helper()
 	data := p.ReadImage(p.GetImagePath(node, "vm00"), firstOldIndex*block.Size, oldCount*block.Size)
 	isEqual := bytes.Equal(generateBlocks("vm00", firstOldIndex, oldCount, version), data)
@@ -75,7 +74,7 @@ func (p *filledPair) requireOldBlocksInImage(node membership.Node, version strin
 }
 
 // requireOldBlocksFail requires that the serving node fails each read of them, and serves their neighbors.
-func (p *filledPair) requireOldBlocksFail(node membership.Node) {
+func (p *filledPair) requireOldBlocksFail(node block.NodeID) {
 	p.t.Helper()
 	for _, index := range oldIndexes {
 		data, err := p.ReadVolume(node, "vm00", int64(index)*block.Size, block.Size)
@@ -87,13 +86,13 @@ func (p *filledPair) requireOldBlocksFail(node membership.Node) {
 }
 
 // makeOldBlocksUnreadable lasts until setDiskFault(node, "").
-func (p *filledPair) makeOldBlocksUnreadable(node membership.Node) {
+func (p *filledPair) makeOldBlocksUnreadable(node block.NodeID) {
 	require.NoError(p.t, powerloss.SetFault(p.LoadConfig(node), powerloss.Fault{
 		Kind: powerloss.FailingReads, ImagesOnly: true, Offset: firstOldIndex * block.Size, Length: oldCount * block.Size,
 	}))
 }
 
-func (p *filledPair) waitUntilServing() (primary membership.Node) {
+func (p *filledPair) waitUntilServing() (primary block.NodeID) {
 	p.t.Helper()
 	p.WaitUntil("a node serves", func() bool {
 		primary = primary.Peer()
@@ -110,20 +109,20 @@ func (p *filledPair) waitUntilHealthy() {
 	}
 }
 
-func (p *filledPair) promote(node membership.Node) {
+func (p *filledPair) promote(node block.NodeID) {
 	p.t.Helper()
 	p.WaitUntil("a node is promoted", func() bool { return p.StartCommand(node, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 	p.AwaitDegraded(node)
 }
 
 // startAcceptingLoss makes node serve its own copy of the old blocks.
-func (p *filledPair) startAcceptingLoss(node membership.Node) *pairtest.Command {
+func (p *filledPair) startAcceptingLoss(node block.NodeID) *pairtest.Command {
 	offset, length := strconv.Itoa(firstOldIndex*block.Size), strconv.Itoa(oldCount*block.Size)
 	return p.StartCommand(node, "repair", "vm00", "--source", node.String(), "--accept-loss", "--offset", offset, "--length", length)
 }
 
 // rejoin starts node, and discards its writes if it has diverged.
-func (p *filledPair) rejoin(node membership.Node) {
+func (p *filledPair) rejoin(node block.NodeID) {
 	p.t.Helper()
 	p.StartNodes(node)
 	p.WaitUntil("a node rejoins", func() bool {
@@ -134,7 +133,7 @@ func (p *filledPair) rejoin(node membership.Node) {
 }
 
 // listUnverifiedBlocks returns the blocks that the reports of node call unverified, and requires that none counts as repaired.
-func (p *filledPair) listUnverifiedBlocks(node membership.Node) map[blockID]bool {
+func (p *filledPair) listUnverifiedBlocks(node block.NodeID) map[blockID]bool {
 	p.t.Helper()
 	var reports []divergence.Report
 	for _, report := range p.ListReports(node) {

@@ -3,12 +3,12 @@ package recovery
 import (
 	"testing"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
 func TestIntactImageReplacesForeignImageAfterOutage(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, replaced membership.Node) {
+	runForEachNode(t, func(t *testing.T, replaced block.NodeID) {
 		p := startMarkedPair(t)
 		p.writeBlocks(firstOldIndex, oldCount, "flushed")
 		p.cutPower(pairtest.Nodes...)

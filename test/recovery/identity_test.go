@@ -12,8 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
@@ -71,7 +70,7 @@ func exchangeFiles(t *testing.T, path, otherPath string) {
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, otherPath, unix.RENAME_EXCHANGE))
 }
 
-func (p *namedPair) requireContent(node membership.Node, version string) {
+func (p *namedPair) requireContent(node block.NodeID, version string) {
 	p.t.Helper()
 	for _, volume := range volumes {
 		p.RequireContent(node, volume, 0, generateBlocks(volume, 0, namedBlockCount, version))
@@ -92,7 +91,7 @@ func (p *namedPair) runWithExchangedNames(version string) {
 	}
 }
 
-func (p *namedPair) requireImages(node membership.Node, version string) {
+func (p *namedPair) requireImages(node block.NodeID, version string) {
 	p.t.Helper()
 	for index, volume := range volumes {
 		actual := p.ReadImage(p.paths[node][index], 0, namedBlockCount*block.Size)

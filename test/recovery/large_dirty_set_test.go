@@ -12,13 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/envelope"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/rangeset"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/storage/envelope"
+	"twindisk/internal/storage/metadata"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
@@ -78,7 +77,7 @@ func TestPairRejoinsWithEverySecondBlockDirty(t *testing.T) {
 	guests := p.StartGuests(nodeA, volumeCount-1, "--profile", "uniform", "--rate", "1000", "--touched", "16MiB")
 	guests.WaitForSeconds(1)
 
-	countConnections := func(node membership.Node) int {
+	countConnections := func(node block.NodeID) int {
 		return strings.Count(pairtest.ReadText(p.GetPath(node, "node.log")), "connected to the peer")
 	}
 	countOfA, countOfB, startedAt := countConnections(nodeA), countConnections(nodeB), time.Now()

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
@@ -107,7 +107,7 @@ func (c cell) mayNeedOperator() bool {
 }
 
 // startNode returns a function that reports the end of the process. A node may refuse to start on damaged files.
-func (s *scenario) startNode(node membership.Node) (hasExited func() bool) {
+func (s *scenario) startNode(node block.NodeID) (hasExited func() bool) {
 	process, err := cluster.StartNode(s.Executable, s.GetPath(node, "node.toml"))
 	require.NoError(s.t, err)
 	return func() bool {

@@ -10,9 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/history"
 	"twindisk/test/pairtest"
 )
@@ -133,7 +132,7 @@ const readLength = 16
 const readTimeout = 30 * time.Second
 
 // readVolumes requires that no read on node returns wrong data. It returns the blocks whose reads fail.
-func (s *scenario) readVolumes(node membership.Node) (failedBlocks []blockID) {
+func (s *scenario) readVolumes(node block.NodeID) (failedBlocks []blockID) {
 	s.t.Helper()
 	// If the peer connects meanwhile, a block can fail as part of a range, and then succeed alone.
 	_, isInSync := s.IsInSync()

@@ -8,11 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
@@ -60,7 +59,7 @@ func (p *peakPair) requireRecovery() []divergence.Report {
 	return append(p.ListReports(nodeA), p.ListReports(nodeB)...)
 }
 
-func (p *peakPair) readImages(node membership.Node) images {
+func (p *peakPair) readImages(node block.NodeID) images {
 	all := images{}
 	for _, volume := range p.volumes {
 		all[volume] = readFile(p.t, p.GetImagePath(node, volume))

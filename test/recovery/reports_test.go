@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 // checkReports requires a report of each damaged block that no write explains, and none of any other block.

@@ -9,8 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
@@ -18,7 +17,7 @@ import (
 // served alone. Its image then holds flushed writes that no record explains, and their bytes must be kept.
 
 // backUpMetadata returns a function that restores the metadata of the stopped node in place, as a snapshot of its device does.
-func (p *filledPair) backUpMetadata(node membership.Node) (restore func()) {
+func (p *filledPair) backUpMetadata(node block.NodeID) (restore func()) {
 	directory, backup := p.GetPath(node, "metadata"), filepath.Join(p.t.TempDir(), "metadata")
 	runProgram(p.t, "cp", "-a", directory, backup)
 	return func() { runProgram(p.t, "cp", "-aT", backup, directory) }
@@ -50,7 +49,7 @@ func TestWritesOfSurvivorWithRolledBackMetadataAreKept(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForSampledNode(t, func(t *testing.T, survivor membership.Node) {
+			runForSampledNode(t, func(t *testing.T, survivor block.NodeID) {
 				p := startMarkedPair(t)
 				stop(p)
 				restore := p.backUpMetadata(survivor)
@@ -77,7 +76,7 @@ func TestWritesOfSurvivorWithRolledBackMetadataAreKept(t *testing.T) {
 }
 
 // recoverWithOperator starts both nodes. If neither serves, the operator keeps promoted, and lets its peer rejoin.
-func (p *filledPair) recoverWithOperator(promoted membership.Node) {
+func (p *filledPair) recoverWithOperator(promoted block.NodeID) {
 	p.t.Helper()
 	p.StartNodes(pairtest.Nodes...)
 	if !pollUntil(refusalDuration, func() bool { return p.GetStatus(nodeA).Serving || p.GetStatus(nodeB).Serving }) {

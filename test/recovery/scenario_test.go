@@ -11,15 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
 // situation says which node has the damage, and what its peer does.
 type situation struct {
 	name       string
-	faultyNode membership.Node
+	faultyNode block.NodeID
 	// stopsPeer makes the peer stop at the same time, and in the same way.
 	stopsPeer bool
 	// isDegraded makes the peer stop before the last writes, and return after the faulty node.
@@ -157,18 +156,18 @@ func (s *scenario) writeBlocks(firstIndex, count int, version string, isFlushed 
 	}
 }
 
-func (s *scenario) flipDataBit(node membership.Node, id blockID) {
+func (s *scenario) flipDataBit(node block.NodeID, id blockID) {
 	path, offset := s.GetPath(node, imageTargets[id.volume]), int64(id.index)*block.Size
 	data := s.ReadImage(path, offset, block.Size)
 	data[s.random.IntN(block.Size)] ^= 1 << s.random.IntN(8)
 	s.WriteImage(path, offset, data)
 }
 
-func (c cell) listStoppedNodes() []membership.Node {
+func (c cell) listStoppedNodes() []block.NodeID {
 	if c.stopsPeer {
 		return pairtest.Nodes
 	}
-	return []membership.Node{c.faultyNode}
+	return []block.NodeID{c.faultyNode}
 }
 
 func (s *scenario) stopNodes() {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
+	"twindisk/internal/base/block"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 

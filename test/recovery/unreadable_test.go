@@ -7,9 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 )
 
@@ -21,7 +20,7 @@ const longReadFailure = 12 * time.Second
 
 // startWithUnreadableCopy returns a pair that is in sync after an outage, although it cannot decide the old blocks.
 // The readable node holds readableVersion, and the other unreadableVersion.
-func startWithUnreadableCopy(t *testing.T, unreadable membership.Node, unreadableVersion, readableVersion string) *filledPair {
+func startWithUnreadableCopy(t *testing.T, unreadable block.NodeID, unreadableVersion, readableVersion string) *filledPair {
 	p := startMarkedPair(t)
 	p.cutPower(pairtest.Nodes...)
 	p.replaceOldBlocks(unreadableVersion, unreadable)
@@ -34,26 +33,26 @@ func startWithUnreadableCopy(t *testing.T, unreadable membership.Node, unreadabl
 
 func TestDamageNeverReplacesUnreadableCopyAfterOutage(t *testing.T) {
 	t.Parallel()
-	for name, disturb := range map[string]func(p *filledPair, unreadable membership.Node){
-		"time passes": func(*filledPair, membership.Node) { time.Sleep(longReadFailure) },
-		"operator verifies and repairs": func(p *filledPair, unreadable membership.Node) {
+	for name, disturb := range map[string]func(p *filledPair, unreadable block.NodeID){
+		"time passes": func(*filledPair, block.NodeID) { time.Sleep(longReadFailure) },
+		"operator verifies and repairs": func(p *filledPair, unreadable block.NodeID) {
 			p.RunCommand(nodeA, 1, "verify", "run")
 			require.NotZero(p.t, p.StartCommand(nodeA, "repair", "--source", unreadable.Peer().String()).AwaitExitCode())
 		},
-		"daemons are killed": func(p *filledPair, _ membership.Node) { p.RestartNodes(syscall.SIGKILL, pairtest.Nodes...) },
-		"daemons are stopped": func(p *filledPair, _ membership.Node) {
+		"daemons are killed": func(p *filledPair, _ block.NodeID) { p.RestartNodes(syscall.SIGKILL, pairtest.Nodes...) },
+		"daemons are stopped": func(p *filledPair, _ block.NodeID) {
 			p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
 		},
-		"power fails again": func(p *filledPair, _ membership.Node) {
+		"power fails again": func(p *filledPair, _ block.NodeID) {
 			p.cutPower(pairtest.Nodes...)
 			p.StartNodes(pairtest.Nodes...)
 		},
-		"roles are exchanged":         func(p *filledPair, _ membership.Node) { p.MakePrimary(nodeB) },
-		"unreadable node is excluded": func(p *filledPair, unreadable membership.Node) { p.excludeAndRestart(unreadable) },
-		"damaged node is excluded":    func(p *filledPair, unreadable membership.Node) { p.excludeAndRestart(unreadable.Peer()) },
+		"roles are exchanged":         func(p *filledPair, _ block.NodeID) { p.MakePrimary(nodeB) },
+		"unreadable node is excluded": func(p *filledPair, unreadable block.NodeID) { p.excludeAndRestart(unreadable) },
+		"damaged node is excluded":    func(p *filledPair, unreadable block.NodeID) { p.excludeAndRestart(unreadable.Peer()) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForSampledNode(t, func(t *testing.T, unreadable membership.Node) {
+			runForSampledNode(t, func(t *testing.T, unreadable block.NodeID) {
 				p := startWithUnreadableCopy(t, unreadable, "cold", "damage")
 				p.requireOldBlocksFail(nodeA)
 				disturb(p, unreadable)
@@ -71,7 +70,7 @@ func TestDamageNeverReplacesUnreadableCopyAfterOutage(t *testing.T) {
 }
 
 // excludeAndRestart takes the power from node, and requires that its peer serves all but the old blocks meanwhile.
-func (p *filledPair) excludeAndRestart(node membership.Node) {
+func (p *filledPair) excludeAndRestart(node block.NodeID) {
 	p.t.Helper()
 	p.cutPower(node)
 	p.AwaitDegraded(node.Peer())
@@ -80,7 +79,7 @@ func (p *filledPair) excludeAndRestart(node membership.Node) {
 }
 
 func TestPairSurvivesLossOfEitherNodeWhileItComparesMarkedRegions(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, lost membership.Node) {
+	runForEachNode(t, func(t *testing.T, lost block.NodeID) {
 		p := startWithUnreadableCopy(t, lost, "cold", "damage")
 		p.writeBlocks(recentIndex, 10, "after the outage")
 		p.cutPower(lost)
@@ -103,7 +102,7 @@ func TestPairSurvivesLossOfEitherNodeWhileItComparesMarkedRegions(t *testing.T) 
 
 func TestBlockThatGuestHasReadAfterOutageSurvivesFailover(t *testing.T) {
 	t.Parallel()
-	for name, damaged := range map[string]membership.Node{"good primary": nodeB, "good secondary": nodeA} {
+	for name, damaged := range map[string]block.NodeID{"good primary": nodeB, "good secondary": nodeA} {
 		t.Run(name, func(t *testing.T) {
 			p := startMarkedPair(t)
 			p.cutPower(pairtest.Nodes...)

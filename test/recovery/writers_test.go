@@ -11,11 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/control"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/rpc"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/campaign"
 	"twindisk/test/pairtest"
 )
@@ -60,7 +59,7 @@ func setCut(isCut bool, proxies ...*campaign.Proxy) {
 }
 
 // writeVersion writes and flushes blocks of vm00, and returns them.
-func writeVersion(p *pairtest.Pair, node membership.Node, firstIndex, count int, version string) []byte {
+func writeVersion(p *pairtest.Pair, node block.NodeID, firstIndex, count int, version string) []byte {
 	data := generateBlocks("vm00", firstIndex, count, version)
 	p.WriteVolume(node, "vm00", int64(firstIndex)*block.Size, data)
 	return data
@@ -90,7 +89,7 @@ func TestCloneOfSurvivorIsRefused(t *testing.T) {
 	stopClone := func() { _ = clone.Kill(); <-clone.Exited } // Kill fails only if the process has ended.
 	defer stopClone()
 
-	service, answerCount := control.NewClient(settings.ControlSocketPath()), 0
+	service, answerCount := rpc.NewClient(settings.ControlSocketPath()), 0
 	var expected []byte
 	require.False(t, pollUntil(refusalDuration, func() bool {
 		expected = writeVersion(p, nodeA, 0, 1, "after")

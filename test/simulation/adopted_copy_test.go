@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/metadata"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 

@@ -8,18 +8,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 
 // startSlowGrowthCheck starts a growth whose check takes a minute on slowNode. The result is set when the command returns.
-func (c *scenario) startSlowGrowthCheck(slowNode membership.Node, operation admin.Operation) *error {
+func (c *scenario) startSlowGrowthCheck(slowNode block.NodeID, operation admin.Operation) *error {
 	const addedBlockCount, oldSize = 600, coldBlockCount * block.Size
 	c.prepareAdoption(adoptedContent)
 	requireNoError(c.adoptImage(c.primary))
@@ -43,7 +42,7 @@ func (c *scenario) startSlowGrowthCheck(slowNode membership.Node, operation admi
 }
 
 func TestCancellationInterruptsGrowthCheck(t *testing.T) {
-	runForEachRole(t, func(c *scenario, slowNode membership.Node) {
+	runForEachRole(t, func(c *scenario, slowNode block.NodeID) {
 		var isCancelled bool
 		result := c.startSlowGrowthCheck(slowNode, admin.Operation{IsCancelled: func() bool { return isCancelled }})
 		isCancelled = true
@@ -54,9 +53,9 @@ func TestCancellationInterruptsGrowthCheck(t *testing.T) {
 }
 
 func TestStopInterruptsGrowthCheck(t *testing.T) {
-	runForEachRole(t, func(c *scenario, slowNode membership.Node) {
+	runForEachRole(t, func(c *scenario, slowNode block.NodeID) {
 		c.startSlowGrowthCheck(slowNode, admin.Operation{})
-		stoppedNode := drawElement(c.simulation, []membership.Node{slowNode, c.primary})
+		stoppedNode := drawElement(c.simulation, []block.NodeID{slowNode, c.primary})
 		c.stop(stoppedNode)
 		c.waitUntil(3*time.Second, "stopped", func() bool { return !c.isRunning(stoppedNode) })
 	})

@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -31,11 +30,11 @@ func (c *scenario) prepareAdoption(secondaryContent []byte) {
 	fillImage(c.Hosts[c.secondary].Disk, secondaryContent)
 }
 
-func (c *scenario) adoptImage(id membership.Node) error {
+func (c *scenario) adoptImage(id block.NodeID) error {
 	return c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, adoptionSpec, admin.Operation{}) })
 }
 
-func (c *scenario) requireAdoptedContent(ids ...membership.Node) {
+func (c *scenario) requireAdoptedContent(ids ...block.NodeID) {
 	for _, id := range ids {
 		for index := range int64(coldBlockCount) {
 			content := c.Hosts[id].Disk.GetCurrentBlock(coldPath, index)

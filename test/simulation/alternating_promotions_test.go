@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 func (c *scenario) copyReturningBlock(index int64) []byte {

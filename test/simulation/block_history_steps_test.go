@@ -7,12 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -26,7 +25,7 @@ func (h *blockHistory) runStep(step string) {
 		return
 	}
 	nodeNames, effect, _ := strings.Cut(operands, " ")
-	ids := map[string][]membership.Node{"a": {h.primary}, "b": {h.secondary}, "both": {h.primary, h.secondary}}[nodeNames]
+	ids := map[string][]block.NodeID{"a": {h.primary}, "b": {h.secondary}, "both": {h.primary, h.secondary}}[nodeNames]
 	require(ids != nil, "the step %q names no node", step)
 	if action == "held write" {
 		h.holdWrite(ids)
@@ -69,7 +68,7 @@ func (h *blockHistory) runPairStep(action string) {
 	}
 }
 
-func (h *blockHistory) runNodeStep(action string, id membership.Node, effect string) {
+func (h *blockHistory) runNodeStep(action string, id block.NodeID, effect string) {
 	disk, path := h.Hosts[id].Disk, getImagePath(h.block.volume)
 	switch action {
 	case "crash":
@@ -138,7 +137,7 @@ func (h *blockHistory) runNodeStep(action string, id membership.Node, effect str
 	}
 }
 
-func (h *blockHistory) runOfflineStep(action string, id membership.Node) {
+func (h *blockHistory) runOfflineStep(action string, id block.NodeID) {
 	latest := h.backups[id][len(h.backups[id])-1]
 	listFiles := func(extension string) []string {
 		return slices.DeleteFunc(h.listMetadataPaths(id), func(path string) bool { return !strings.Contains(path, extension) })
@@ -202,7 +201,7 @@ func (h *blockHistory) newWrite(op block.Op, blockCount int64) *block.Request {
 }
 
 // holdWrite submits a write that the nodes record, and that does not reach the images of ids.
-func (h *blockHistory) holdWrite(ids []membership.Node) {
+func (h *blockHistory) holdWrite(ids []block.NodeID) {
 	h.awaitAttachment()
 	for _, id := range ids {
 		h.Hosts[id].Disk.HoldWrites(getImagePath(h.block.volume))
@@ -212,7 +211,7 @@ func (h *blockHistory) holdWrite(ids []membership.Node) {
 }
 
 // awaitCheckpoint runs until both nodes have synced the latest write, of which only id commits the result.
-func (h *blockHistory) awaitCheckpoint(id membership.Node) {
+func (h *blockHistory) awaitCheckpoint(id block.NodeID) {
 	isSynced := func(host *world.Host) bool {
 		return bytes.Equal(host.Disk.GetDurableBlock(getImagePath(h.block.volume), h.block.index), h.written)
 	}
@@ -222,14 +221,14 @@ func (h *blockHistory) awaitCheckpoint(id membership.Node) {
 }
 
 // endProcessWith runs end, after which the block has the content that effect selects.
-func (h *blockHistory) endProcessWith(end fault, id membership.Node, effect string, previous []byte) {
+func (h *blockHistory) endProcessWith(end fault, id block.NodeID, effect string, previous []byte) {
 	h.applyEffect(id, effect, previous)
 	end(id)
 	h.Hosts[id].Disk.SetHung(false)
 }
 
 // applyEffect decides what becomes of a write that is about to replace previous on id. By default it is kept.
-func (h *blockHistory) applyEffect(id membership.Node, effect string, previous []byte) {
+func (h *blockHistory) applyEffect(id block.NodeID, effect string, previous []byte) {
 	content := h.Hosts[id].Disk.GetCurrentBlock(getImagePath(h.block.volume), h.block.index)
 	if h.Hosts[id].Disk.HasHeldWrite(h.written) {
 		content = h.written
@@ -250,7 +249,7 @@ func (h *blockHistory) applyEffect(id membership.Node, effect string, previous [
 	h.setCopy(id, content)
 }
 
-func (h *blockHistory) setCopy(id membership.Node, content []byte) {
+func (h *blockHistory) setCopy(id block.NodeID, content []byte) {
 	h.Hosts[id].Disk.SetBlock(getImagePath(h.block.volume), h.block.index, content)
 }
 

@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/checksum"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/checksum"
 )
 
 // The oracle allows any outcome that the design allows. Each history in testdata/histories.txt also requires one of them.
@@ -95,7 +94,7 @@ func (h *blockHistory) noteWritten(name string, content []byte) {
 }
 
 // getNodeName returns a for the initial primary, and b for its peer.
-func (h *blockHistory) getNodeName(id membership.Node) string { return (id ^ h.primary).String() }
+func (h *blockHistory) getNodeName(id block.NodeID) string { return (id ^ h.primary).String() }
 
 func (h *blockHistory) read() {
 	a, result := h.awaitAttachment(), ""
@@ -141,7 +140,7 @@ func (h *blockHistory) describeOutcome() string {
 	}
 	slices.Sort(reports)
 	for _, known := range h.contents {
-		isKept := func(id membership.Node) bool {
+		isKept := func(id block.NodeID) bool {
 			return h.Hosts[id].Disk.ContainsBytes(quarantineDirectory, known.content)
 		}
 		if known.name != "zeros" && slices.ContainsFunc(bothNodes, isKept) {

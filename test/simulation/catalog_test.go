@@ -6,19 +6,18 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 
 const grownBlock = 300
 
 // changeCatalog grows one volume and adds another, and writes to both. It returns the earlier disk of id.
-func (c *scenario) changeCatalog(id membership.Node) world.DiskSnapshot {
+func (c *scenario) changeCatalog(id block.NodeID) world.DiskSnapshot {
 	c.createVolume("grown", 1<<20)
 	backup, primary := c.Hosts[id].Disk.TakeSnapshot(), c.record.Primary
 	requireNoError(c.runCommand(primary, func(t *task.Task, p *pair.Pair) error { return p.ResizeVolume(t, "grown", 2<<20, admin.Operation{}) }))
@@ -30,7 +29,7 @@ func (c *scenario) changeCatalog(id membership.Node) world.DiskSnapshot {
 }
 
 // loseCatalog restores or removes both copies.
-func (c *scenario) loseCatalog(id membership.Node, backup world.DiskSnapshot) {
+func (c *scenario) loseCatalog(id block.NodeID, backup world.DiskSnapshot) {
 	for _, path := range []string{catalogPath, catalogPath + metadata.MirrorSuffix} {
 		if disk := c.Hosts[id].Disk; c.DrawBool(0.5) {
 			disk.RemoveFile(path)
@@ -49,7 +48,7 @@ func (c *scenario) requireCatalogChanges() {
 }
 
 func TestLostCatalogIsReplacedByPeers(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		backup := c.changeCatalog(faultyNode)
 		if c.crash(faultyNode); c.DrawBool(0.5) {
 			c.crash(faultyNode.Peer())
@@ -60,7 +59,7 @@ func TestLostCatalogIsReplacedByPeers(t *testing.T) {
 }
 
 func TestNodeWithLostCatalogDoesNotExcludeItsPeer(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		backup := c.changeCatalog(faultyNode)
 		c.crash(nodeA)
 		c.crash(nodeB)

@@ -5,12 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 const (
@@ -212,19 +211,19 @@ func (r *checkedRun) requireCorrectOutcome() {
 }
 
 // inject runs one fault under the oracle.
-func (r *checkedRun) inject(fault func(membership.Node), id membership.Node) {
+func (r *checkedRun) inject(fault func(block.NodeID), id block.NodeID) {
 	fault(id)
 	r.oracle.noteFault()
 }
 
 // stopAndWait stops id cleanly, or kills it if that takes longer than systemd would wait.
-func (r *checkedRun) stopAndWait(id membership.Node) {
+func (r *checkedRun) stopAndWait(id block.NodeID) {
 	r.stop(id)
 	r.RunUntil(8*time.Second, func() bool { return !r.isRunning(id) })
 	r.crash(id)
 }
 
 // endProcess ends the process of id by a crash, a power loss or a clean stop.
-func (r *checkedRun) endProcess(id membership.Node) {
-	drawElement(r.simulation, []func(membership.Node){r.crash, r.cutPower, r.stopAndWait})(id)
+func (r *checkedRun) endProcess(id block.NodeID) {
+	drawElement(r.simulation, []func(block.NodeID){r.crash, r.cutPower, r.stopAndWait})(id)
 }

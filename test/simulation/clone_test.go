@@ -4,15 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
 )
 
 // A copy takes over from a paused sole node, and gets in sync with the peer. That pair needs no witness.
 func TestReplacedOriginalNeverServesBesideCloneAndPeer(t *testing.T) {
 	for name, isEmptied := range map[string]bool{"restored": false, "emptied": true} {
 		t.Run(name, func(t *testing.T) {
-			runDegraded(t, func(c *scenario, id membership.Node) {
+			runDegraded(t, func(c *scenario, id block.NodeID) {
 				// The original runs on a further host, because only the node's own host reaches the peer.
 				c.isIdle = true
 				c.stopAndWait(id)

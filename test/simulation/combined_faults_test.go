@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
-	"twindisk/internal/writelog"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/format4/writelog"
 	"twindisk/test/simulation/world"
 )
 
@@ -163,7 +162,7 @@ func TestSplitWriteFailsIfBothNodesLoseOnePart(t *testing.T) {
 
 // The node returns before its peer has excluded it, and the resync cannot read the write for a while.
 func TestFlushWaitsUntilLostWriteIsOnBothDisks(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.createColdVolume()
 		c.RunFor(settleTime)
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))

@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -40,7 +39,7 @@ func (g *guests) writeFirstArea() {
 }
 
 // requireBlockReport requires that reports has exactly the block at index, with the given attributes.
-func requireBlockReport(reports []divergence.Report, index int64, cause divergence.Cause, id membership.Node, isRepaired bool) {
+func requireBlockReport(reports []divergence.Report, index int64, cause divergence.Cause, id block.NodeID, isRepaired bool) {
 	require(slices.ContainsFunc(reports, func(report divergence.Report) bool {
 		return report.FirstBlock == index && report.BlockCount == 1 && report.Cause == cause &&
 			report.DamagedNode != nil && *report.DamagedNode == id && report.Repaired == isRepaired
@@ -82,7 +81,7 @@ func TestDamageUnreadableBlocks(t *testing.T) {
 func TestDamageRepairRacesWithWrites(t *testing.T) {
 	forEachSeed(t, 100, func(s *simulation) {
 		g := startGuests(s)
-		faultyNode := membership.Node(s.Random.IntN(2))
+		faultyNode := block.NodeID(s.Random.IntN(2))
 		for range 20 {
 			g.isStopped = true
 			s.RunFor(200 * time.Millisecond) // The guests inspect the disks at each acknowledgement.
@@ -137,7 +136,7 @@ func TestDamageAfterBothLosePower(t *testing.T) {
 		require(!slices.ContainsFunc(s.nodes[nodeA].pair.ListDivergences(), isUnrepaired), "the pair has failed to repair some of %+v", s.reports)
 
 		// The checksums from before the power loss must not make the old content look right.
-		faultyNode := membership.Node(s.Random.IntN(2))
+		faultyNode := block.NodeID(s.Random.IntN(2))
 		s.Hosts[faultyNode].Disk.SetBlock(damagedPath, 2, old)
 		s.runVerify()
 		requireBlockReport(s.reports, 2, divergence.ChecksumMismatch, faultyNode, true)

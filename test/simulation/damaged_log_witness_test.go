@@ -3,8 +3,7 @@ package simulation
 import (
 	"testing"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // failBothNodesAfterFlush cuts the secondary's power and crashes the primary as soon as a flush has ended.
@@ -20,7 +19,7 @@ func (r *checkedRun) failBothNodesAfterFlush() {
 }
 
 // removeFirstLogFiles leaves the mirrors of the volumes' logs, and the group log.
-func (r *checkedRun) removeFirstLogFiles(id membership.Node) {
+func (r *checkedRun) removeFirstLogFiles(id block.NodeID) {
 	for _, path := range r.listMetadataPaths(id) {
 		if isLog(path) && path != groupLogPath {
 			r.damageFiles(id, missingFile, path)

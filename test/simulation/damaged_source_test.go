@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // This test shows an open bug: a damaged block without a checksum replaces the promoted node's intact copy.

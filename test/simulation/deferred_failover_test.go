@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 func TestSurvivorThatMissedDeferredWriteIsNotReportedAsDamaged(t *testing.T) {
@@ -26,26 +25,26 @@ func TestSurvivorThatMissedDeferredWriteIsNotReportedAsDamaged(t *testing.T) {
 }
 
 func TestFlushFailsAfterEventsWhileOnlyCopyOfWriteIsUnreadable(t *testing.T) {
-	for name, disturb := range map[string]func(c *scenario, loser membership.Node){
-		"holder is excluded": func(c *scenario, loser membership.Node) {
+	for name, disturb := range map[string]func(c *scenario, loser block.NodeID){
+		"holder is excluded": func(c *scenario, loser block.NodeID) {
 			c.crash(loser.Peer())
 			c.awaitSoleRole(loser, recoveryTimeout)
 		},
-		"both daemons restart": func(c *scenario, _ membership.Node) {
+		"both daemons restart": func(c *scenario, _ block.NodeID) {
 			c.crash(nodeA)
 			c.crash(nodeB)
 			c.startBothNodes()
 			c.RunFor(20 * time.Second)
 		},
-		"both nodes lose power": func(c *scenario, _ membership.Node) {
+		"both nodes lose power": func(c *scenario, _ block.NodeID) {
 			c.cutPowerOfBoth()
 			c.startBothNodes()
 			c.RunFor(20 * time.Second)
 		},
 	} {
-		for resolution, resolve := range map[string]func(c *scenario, loser membership.Node){
-			"readable again": func(c *scenario, loser membership.Node) { c.requireLostWriteIsCopied(loser.Peer()) },
-			"written again": func(c *scenario, _ membership.Node) {
+		for resolution, resolve := range map[string]func(c *scenario, loser block.NodeID){
+			"readable again": func(c *scenario, loser block.NodeID) { c.requireLostWriteIsCopied(loser.Peer()) },
+			"written again": func(c *scenario, _ block.NodeID) {
 				requireNoError(c.writeBlocks(c.record.Primary, coldVolume, faultyBlock, 1))
 			},
 		} {

@@ -5,21 +5,20 @@ import (
 	"slices"
 	"testing"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 	"twindisk/test/simulation/world"
 )
 
 func TestCrashDuringDeletionLeavesNoImage(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.createVolume("cold", 1<<20)
 		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
 		primary := c.nodes[c.primary]
 		primary.run(func(t *task.Task) error { return primary.pair.DeleteVolume(t, "cold", admin.Operation{}) }, func(error) {})
-		isListed := func(id membership.Node) bool {
+		isListed := func(id block.NodeID) bool {
 			return slices.ContainsFunc(c.getStatus(id).Volumes, func(volume admin.Volume) bool { return volume.Name == "cold" })
 		}
 		require(c.RunUntil(recoveryTimeout, func() bool { return !isListed(faultyNode) }), "the deletion did not start")
@@ -35,7 +34,7 @@ func TestCrashDuringDeletionLeavesNoImage(t *testing.T) {
 }
 
 func TestDeletionOnFullDisksSurvivesPowerLoss(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		names := []string{"cold0", "cold1"}
 		for _, name := range names {
 			c.createVolume(name, 1<<20)
@@ -64,7 +63,7 @@ func TestDeletionOnFullDisksSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestCreationErasesNoImageOnEitherNode(t *testing.T) {
-	runForEachRole(t, func(c *scenario, owner membership.Node) {
+	runForEachRole(t, func(c *scenario, owner block.NodeID) {
 		content := bytes.Repeat([]byte{7}, block.Size)
 		c.Hosts[owner].Disk.SetBlock(getImagePath("cold"), 0, content)
 		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // The timeout is below the period of the background checkpoint, which would wake a forgotten waiter.

@@ -6,16 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
 const superblockPath, catalogPath = "/metadata/superblock", "/metadata/catalog"
 
 // restoreOldDisk gives faultyNode a disk that is age old and lacks one write, and waits for the resync.
-func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration) {
+func (c *scenario) restoreOldDisk(faultyNode block.NodeID, age time.Duration) {
 	const coldSize = 1 << 20
 	c.createVolume("cold", coldSize)
 	c.takeSnapshot(faultyNode)
@@ -39,7 +38,7 @@ func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration)
 
 // One checkpoint exposes the disk. The peer may still have the record of the write, which is then copied without a report.
 func TestOldDiskIsExposedByPeer(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.restoreOldDisk(faultyNode, 3*time.Second)
 		c.requireRecovery(divergence.ChecksumMismatch)
 	})
@@ -47,7 +46,7 @@ func TestOldDiskIsExposedByPeer(t *testing.T) {
 
 // After two checkpoints, which are up to 2.5 s apart, only an old disk explains the missing write.
 func TestOldDiskIsReported(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.restoreOldDisk(faultyNode, 5500*time.Millisecond)
 		c.requireReport(divergence.ChecksumMismatch)
 		c.requireRecovery(divergence.ChecksumMismatch)
@@ -68,7 +67,7 @@ func TestOldDiskIsExposedByWitness(t *testing.T) {
 }
 
 func TestEmptyDiskRejoins(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.createVolume("cold", 1<<20)
 		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
 		c.RunFor(3 * time.Second)
@@ -92,7 +91,7 @@ func TestEmptyDiskRejoins(t *testing.T) {
 }
 
 func TestDiskOfAnotherPairIsRefused(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		var foreign world.DiskSnapshot
 		_, err := runSeed(c.Random.Uint64(), func(other *simulation) {
 			other.setUp(volumeSize, volumeNames...)
@@ -113,7 +112,7 @@ func TestDiskOfAnotherPairIsRefused(t *testing.T) {
 }
 
 func TestCopyOfPeersDiskIsRefused(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.cutPower(faultyNode)
 		c.Hosts[faultyNode].Disk.Restore(c.Hosts[faultyNode.Peer()].Disk.TakeSnapshot())
 		c.requireStartError(faultyNode, "belongs to node "+faultyNode.Peer().String())
@@ -144,7 +143,7 @@ func TestBackupOfStoppedDiskIsNotPromoted(t *testing.T) {
 }
 
 // breakDisk makes a disk fail its writes or syncs, hang, or be full.
-func (c *scenario) breakDisk(id membership.Node, kind string) {
+func (c *scenario) breakDisk(id block.NodeID, kind string) {
 	disk := c.Hosts[id].Disk
 	switch kind {
 	case "write-errors":
@@ -172,7 +171,7 @@ func (c *scenario) startAllocatingWrite() {
 
 // The failed disk cannot store its own failure, and no exclusion records it.
 func TestFailedDiskIsNoSourceAfterBothCrash(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.isIdle = true
 		c.stopWitness()
 		c.RunFor(6 * time.Second) // No checkpoint is due, so the next write stays unsynced.
@@ -207,7 +206,7 @@ func TestFullDiskIsSourceRatherThanFailedOne(t *testing.T) {
 func TestOneBadDiskIsExcluded(t *testing.T) {
 	for _, kind := range []string{"write-errors", "sync-errors", "image-sync-errors", "hung", "full"} {
 		t.Run(kind, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+			runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 				c.breakDisk(faultyNode, kind)
 				c.startAllocatingWrite()
 				c.awaitSoleServer(faultyNode.Peer(), 9*time.Second)

@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 // A power loss tears a write-back on a sole node, whose peer is then promoted. No disk is damaged or restored.
 func TestRejoinReportsTornWriteBackAsForcedPromotion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, forced membership.Node) {
+	runForEachRole(t, func(c *scenario, forced block.NodeID) {
 		diverged, path := forced.Peer(), getImagePath(volumeNames[0])
 		disk := c.Hosts[diverged].Disk
 		c.isIdle = true

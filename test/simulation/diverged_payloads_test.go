@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 func TestForcedPromotionKeepsOtherSidesLoggedPayloads(t *testing.T) {
-	runForEachRole(t, func(c *scenario, forced membership.Node) {
+	runForEachRole(t, func(c *scenario, forced block.NodeID) {
 		survivor := forced.Peer()
 		c.isIdle = true
 		c.crash(forced)

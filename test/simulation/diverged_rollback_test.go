@@ -6,9 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 // divergeAfterRollback restores the metadata of a sole primary from before its write to block 0 of volume, and promotes its peer.
@@ -39,7 +38,7 @@ func (c *scenario) divergeAfterRollback(volume string, isFoundFirst bool) []byte
 	return expected
 }
 
-func (c *scenario) awaitDiverged(id membership.Node) {
+func (c *scenario) awaitDiverged(id block.NodeID) {
 	c.waitUntil(recoveryTimeout, "diverged", func() bool { return containsPhrase(c.getStatus(id).Problems, "discard-local-writes") })
 	c.RunFor(5 * time.Second)
 }

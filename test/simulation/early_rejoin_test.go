@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/pair"
 )
 
 func TestRejoinIsRefusedUntilNodeKnowsOfPromotion(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 )
 
 // TestSecondaryKeepsEpochOrder checks that no write overtakes an earlier flush.

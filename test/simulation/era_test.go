@@ -4,14 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/replication"
-	"twindisk/internal/writelog"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/replication"
+	"twindisk/internal/storage/format4/writelog"
 )
 
 // skipToEndOfEra leaves remainingCount positions in the era of each volume that node id exports, as billions of writes would.
-func (s *simulation) skipToEndOfEra(id membership.Node, remainingCount writelog.Position) {
+func (s *simulation) skipToEndOfEra(id block.NodeID, remainingCount writelog.Position) {
 	if !s.isUp(id) {
 		return
 	}
@@ -48,9 +47,9 @@ func TestRandomFaultsAtTheEndOfAnEra(t *testing.T) {
 		var steps []fault
 		for _, step := range r.drawSteps([]fault{
 			r.crash, r.crashAndRestart, r.cutPower, r.stop, r.failBothNodes, r.restart, r.restart, r.healAll,
-			func(membership.Node) { r.Network.ResetRandomConnection() },
+			func(block.NodeID) { r.Network.ResetRandomConnection() },
 		}) {
-			steps = append(steps, func(id membership.Node) {
+			steps = append(steps, func(id block.NodeID) {
 				remainingCount := writelog.Position(1 + r.Random.IntN(8))
 				if !r.record.Degraded || r.isRunning(r.record.Primary.Peer()) {
 					remainingCount += writelog.EraReserve // Only the writes of a sole node reach the reserve.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/membership"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 )
 
 // extraVolumes holds what the acknowledged commands say about the volumes that no guest uses.
@@ -21,7 +21,7 @@ type extraVolumes [2]struct {
 func getExtraName(index int) string { return fmt.Sprintf("extra%d", index) }
 
 // changeExtraVolume starts to create, grow or delete a volume.
-func (r *checkedRun) changeExtraVolume(membership.Node) {
+func (r *checkedRun) changeExtraVolume(block.NodeID) {
 	index := r.Random.IntN(len(r.extraVolumes))
 	id, name, expected := r.record.Primary, getExtraName(index), &r.extraVolumes[index]
 	if !r.isUp(id) || expected.pendingOn != nil && expected.pendingOn.process.IsAlive() {

@@ -6,17 +6,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // The repair fails after the comparison of its marked block, and before the checkpoint that would unmark the block.
 func TestFailedRepairInMarkedRegionIsComparedAgain(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.createColdVolume()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
 		c.RunFor(5 * time.Second) // No log lists the write any more.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 	"twindisk/test/simulation/world"
 )
 

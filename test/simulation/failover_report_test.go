@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 func TestFailoverIsUnsafeWhileSecondaryHasUnrepairedBlock(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.writeColdVolume()
 		failReadsOfFaultyBlock(c.Hosts[faultyNode].Disk)
 		c.runVerify()

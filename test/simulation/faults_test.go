@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -51,7 +52,7 @@ func (f *injector) requireRecoveryFromOutage() {
 
 // noteRecovery forgets earlier losses once both disks hold every acknowledged write again.
 func (f *injector) noteRecovery() {
-	for _, id := range []membership.Node{nodeA, nodeB} {
+	for _, id := range []block.NodeID{nodeA, nodeB} {
 		if f.hasBadDisk[id] {
 			f.noteLostCache(id)
 		}
@@ -66,14 +67,14 @@ func (f *injector) noteRecovery() {
 	}
 }
 
-func (f *injector) restart(id membership.Node) {
+func (f *injector) restart(id block.NodeID) {
 	if process := f.Hosts[id].Process(); process != nil && process.IsPaused() {
 		process.Resume()
 	}
 	f.start(id)
 }
 
-func (f *injector) heal(membership.Node) {
+func (f *injector) heal(block.NodeID) {
 	f.noteRecovery()
 	f.oracle.observeHosts()
 	f.Network.Heal()
@@ -86,44 +87,44 @@ func (f *injector) heal(membership.Node) {
 	}
 }
 
-func (f *injector) crash(id membership.Node) {
+func (f *injector) crash(id block.NodeID) {
 	if f.isRunning(id) {
 		f.Hosts[id].Process().Crash()
 	}
 }
 
-func (f *injector) crashAndRestart(id membership.Node) {
+func (f *injector) crashAndRestart(id block.NodeID) {
 	f.crash(id)
 	f.start(id)
 }
 
-func (f *injector) cutPower(id membership.Node) {
+func (f *injector) cutPower(id block.NodeID) {
 	f.Hosts[id].PowerOff()
 	f.noteLostCache(id)
 }
 
-func (f *injector) pause(id membership.Node) {
+func (f *injector) pause(id block.NodeID) {
 	if process := f.Hosts[id].Process(); process != nil && !process.IsPaused() {
 		process.Pause()
 	}
 }
 
-func (f *injector) switchOver(id membership.Node) {
+func (f *injector) switchOver(id block.NodeID) {
 	if n := f.nodes[id]; f.isUp(id) {
 		n.run(func(t *task.Task) error { return n.pair.Switchover(t, admin.Operation{}) }, func(error) {})
 	}
 }
 
-func (f *injector) takeSnapshot(id membership.Node) {
+func (f *injector) takeSnapshot(id block.NodeID) {
 	f.snapshots[id] = new(f.Hosts[id].Disk.TakeSnapshot())
 }
 
-func (f *injector) backUpWitness(membership.Node) { f.witnessBackup = f.Witness.GetSnapshot() }
+func (f *injector) backUpWitness(block.NodeID) { f.witnessBackup = f.Witness.GetSnapshot() }
 
-func (f *injector) restoreWitness(membership.Node) { f.Witness.Restore(f.witnessBackup) }
+func (f *injector) restoreWitness(block.NodeID) { f.Witness.Restore(f.witnessBackup) }
 
 // isolate cuts a node off from its peer and from the witness.
-func (f *injector) isolate(id membership.Node) {
+func (f *injector) isolate(id block.NodeID) {
 	f.Witness.SetReachable(id, false)
 	f.Network.Cut()
 }

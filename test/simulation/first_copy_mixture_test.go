@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // promoteWithStaleFirstCopy promotes a node that has stored a part of its first copy, whose first block the primary has overwritten since.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 func TestPromotionDuringFirstCopyAcceptsNoUncopiedBlock(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // Both nodes lose power directly after a flush. The first files of one node's logs lose their last commits, and its peer is restored.

@@ -3,7 +3,7 @@ package simulation
 import (
 	"testing"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 

@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 
 // serveAloneAfterBackup returns a backup of survivor from just before it has excluded its peer and written alone.
 // No checkpoint lies between the two, so only a flush that the peer has seen exposes the backup to it.
-func (c *scenario) serveAloneAfterBackup(survivor membership.Node) world.DiskSnapshot {
+func (c *scenario) serveAloneAfterBackup(survivor block.NodeID) world.DiskSnapshot {
 	c.isIdle = true
 	c.RunFor(3 * time.Second)
 	backup := c.Hosts[survivor].Disk.TakeSnapshot()
@@ -26,7 +25,7 @@ func (c *scenario) serveAloneAfterBackup(survivor membership.Node) world.DiskSna
 }
 
 // runBrieflyOn starts the daemon of id on content, and kills it.
-func (c *scenario) runBrieflyOn(id membership.Node, content world.DiskSnapshot) {
+func (c *scenario) runBrieflyOn(id block.NodeID, content world.DiskSnapshot) {
 	c.Hosts[id].Disk.Restore(content)
 	c.start(id)
 	c.RunFor(2 * time.Second)
@@ -34,7 +33,7 @@ func (c *scenario) runBrieflyOn(id membership.Node, content world.DiskSnapshot) 
 }
 
 // removeVolumeState returns backup without the volumes' state files, so that their logs expose nothing. It overwrites the disk of id.
-func (c *scenario) removeVolumeState(id membership.Node, backup world.DiskSnapshot) world.DiskSnapshot {
+func (c *scenario) removeVolumeState(id block.NodeID, backup world.DiskSnapshot) world.DiskSnapshot {
 	c.Hosts[id].Disk.Restore(backup)
 	for _, path := range c.listMetadataPaths(id) {
 		if strings.Contains(path, ".state") {
@@ -45,7 +44,7 @@ func (c *scenario) removeVolumeState(id membership.Node, backup world.DiskSnapsh
 }
 
 // requireRefusalOfBackup starts both nodes, survivor on backup. The pair must wait until survivor has current again.
-func (c *scenario) requireRefusalOfBackup(survivor membership.Node, backup, current world.DiskSnapshot) {
+func (c *scenario) requireRefusalOfBackup(survivor block.NodeID, backup, current world.DiskSnapshot) {
 	c.Hosts[survivor].Disk.Restore(backup)
 	c.start(nodeA)
 	c.start(nodeB)
@@ -58,7 +57,7 @@ func (c *scenario) requireRefusalOfBackup(survivor membership.Node, backup, curr
 }
 
 func TestSyncedPositionExposesForgottenExclusion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		backup := c.serveAloneAfterBackup(survivor)
 		c.Hosts[survivor].PowerOff()
 		c.Witness.Wipe()
@@ -67,7 +66,7 @@ func TestSyncedPositionExposesForgottenExclusion(t *testing.T) {
 }
 
 func TestLostVolumeStateDoesNotHideExclusion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		backup := c.serveAloneAfterBackup(survivor)
 		c.Hosts[survivor].PowerOff()
 		current := c.Hosts[survivor].Disk.TakeSnapshot()
@@ -78,7 +77,7 @@ func TestLostVolumeStateDoesNotHideExclusion(t *testing.T) {
 
 // The run directory's highest term is that of the first restore, so it does not rule out an exclusion.
 func TestSecondRestoreWithinBootDoesNotHideExclusion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.RunFor(3 * time.Second)
 		earlierBackup := c.Hosts[survivor].Disk.TakeSnapshot()
 		c.RunFor(6 * time.Second)
@@ -93,7 +92,7 @@ func TestSecondRestoreWithinBootDoesNotHideExclusion(t *testing.T) {
 
 // The peer has lost power, so only the run directory remembers the exclusion.
 func TestStartWithoutDataDoesNotHideExclusion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.isIdle = true
 		c.RunFor(3 * time.Second)
 		backup := c.Hosts[survivor].Disk.TakeSnapshot()

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 

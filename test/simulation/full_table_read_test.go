@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/checksum"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/checksum"
 	"twindisk/test/simulation/world"
 )
 

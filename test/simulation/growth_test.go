@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/catalog"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/catalog"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/platform/store"
 )
 
 const grownVolume, grownPath, initialBlockCount, grownBlockCount = "grown", "/grown.raw", 16, 4096
@@ -34,7 +33,7 @@ func (c *scenario) createVolumeOnUsedImages() {
 }
 
 // acceptGrownImage lets a growth erase the data in the image of id.
-func (c *scenario) acceptGrownImage(id membership.Node) {
+func (c *scenario) acceptGrownImage(id block.NodeID) {
 	info, err := c.Hosts[id].Disk.Stat(grownPath)
 	requireNoError(err)
 	c.Hosts[id].Disk.TruncateFile(catalog.GetAcceptancePath(strings.TrimSuffix(metadataDirectory, "/"), info), 0)

@@ -8,10 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -234,7 +233,7 @@ func (g *guests) requireAllowed(subject, volume string, offset int64, data []byt
 }
 
 // requireOnDisk checks the blocks of a range on a node's disk, in their current or their durable state.
-func (g *guests) requireOnDisk(subject string, id membership.Node, volume string, offset, length int64, isDurable bool, counts func(*write) bool) {
+func (g *guests) requireOnDisk(subject string, id block.NodeID, volume string, offset, length int64, isDurable bool, counts func(*write) bool) {
 	getBlock := g.Hosts[id].Disk.GetCurrentBlock
 	if isDurable {
 		getBlock = g.Hosts[id].Disk.GetDurableBlock
@@ -247,7 +246,7 @@ func (g *guests) requireOnDisk(subject string, id membership.Node, volume string
 }
 
 // getPath returns where the image of volume is on node id.
-func (g *guests) getPath(id membership.Node, volume string) string {
+func (g *guests) getPath(id block.NodeID, volume string) string {
 	if g.hasExchangedImages[id] {
 		volume = volumeNames[1-slices.Index(volumeNames, volume)]
 	}
@@ -255,7 +254,7 @@ func (g *guests) getPath(id membership.Node, volume string) string {
 }
 
 // getVolume is the inverse of getPath. It returns "" for any other file.
-func (g *guests) getVolume(id membership.Node, path string) string {
+func (g *guests) getVolume(id block.NodeID, path string) string {
 	if !strings.HasSuffix(path, ".img") {
 		return ""
 	}
@@ -268,7 +267,7 @@ func (g *guests) getVolume(id membership.Node, path string) string {
 }
 
 // isExcluded reports whether the witness has recorded that id lacks writes.
-func (g *guests) isExcluded(id membership.Node) bool {
+func (g *guests) isExcluded(id block.NodeID) bool {
 	return g.record.Degraded && g.record.Primary != id
 }
 
@@ -282,7 +281,7 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 	}
 	w.mayBeLogged = g.isSoleAuthority(id)
 	w.isOnlyLogged = w.mayBeLogged && g.isOnlyLogged(id, a.Name, w)
-	for _, holder := range []membership.Node{id, id.Peer()} {
+	for _, holder := range []block.NodeID{id, id.Peer()} {
 		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt || holder == id && w.isOnlyLogged && !request.FUA {
 			continue
 		}
@@ -295,12 +294,12 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 }
 
 // isSoleAuthority reports that the peer of id could not take over: it is excluded, or it is listed and still has to catch up.
-func (g *guests) isSoleAuthority(id membership.Node) bool {
+func (g *guests) isSoleAuthority(id block.NodeID) bool {
 	return g.isExcluded(id.Peer()) || g.getStatus(id).State != admin.InSync
 }
 
 // isOnlyLogged reports whether the image of id does not durably hold w, but its group log does.
-func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool {
+func (g *guests) isOnlyLogged(id block.NodeID, volume string, w *write) bool {
 	if w.isZeroing {
 		return (w.offset|w.length)%block.Size != 0 // Only a partial block of a zeroing has a payload.
 	}
@@ -324,7 +323,7 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 		}
 		return w.isFlushed
 	})
-	for _, id := range []membership.Node{nodeA, nodeB} {
+	for _, id := range []block.NodeID{nodeA, nodeB} {
 		// A witness can lose a readmission of which the primary has never learned. The peer is then still excluded.
 		isReadmissionLost := id != a.node.id && g.record.Incarnation != g.Witness.GetSnapshot().Incarnation && g.getStatus(a.node.id).Term < g.record.Term
 		if g.isExcluded(id) || g.lostCacheAt[id] > 0 && (g.oracle == nil || isReadmissionLost) {
@@ -343,7 +342,7 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 
 // noteLostCache records that a node loses unsynced data. An unflushed write need not survive if the peer has
 // lost it too, and has not caught up since. A node that the witness lists alone has synced every write.
-func (g *guests) noteLostCache(id membership.Node) {
+func (g *guests) noteLostCache(id block.NodeID) {
 	g.lostCacheAt[id] = g.Now()
 	if g.record.Degraded || g.oracle != nil {
 		return // The oracle has a stricter rule.
@@ -398,7 +397,7 @@ func (g *guests) execute(volume string, request *block.Request) error {
 	return g.executeOn(g.record.Primary, volume, request)
 }
 
-func (g *guests) executeOn(id membership.Node, volume string, request *block.Request) error {
+func (g *guests) executeOn(id block.NodeID, volume string, request *block.Request) error {
 	a, isDone := g.nodes[id].attachments[volume], false
 	require(a != nil, "node %s does not export %s", id, volume)
 	a.Executor.Post(func() { g.submit(a, request, func() { isDone = true }) })

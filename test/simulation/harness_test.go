@@ -16,15 +16,16 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/checksum"
-	"twindisk/internal/clienthistory"
-	"twindisk/internal/divergence"
-	"twindisk/internal/eventloop"
-	"twindisk/internal/export"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/clienthistory"
+	"twindisk/internal/control/export"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/checksum"
 	"twindisk/test/simulation/world"
 )
 
@@ -36,7 +37,7 @@ var (
 )
 
 const (
-	nodeA, nodeB = membership.NodeA, membership.NodeB
+	nodeA, nodeB = block.NodeA, block.NodeB
 	// recoveryTimeout is how long a pair without faults may take to be in sync again.
 	recoveryTimeout = 60 * time.Second
 )
@@ -82,7 +83,7 @@ type simulation struct {
 // node is one process.
 type node struct {
 	sim               *simulation
-	id                membership.Node
+	id                block.NodeID
 	process           *world.Process
 	pair              *pair.Pair
 	isStarted         bool
@@ -140,7 +141,7 @@ func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (trace
 	}
 	s := &simulation{World: world.New(seed, config), seed: seed, poolSize: 64 << 20, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.onSwap, s.OnTurn = func() {}, func(hasEnded bool) { meter.noteTurn(s.World, hasEnded) }
-	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
+	s.Witness.OnSwap = func(_ block.NodeID, _, next membership.Record) {
 		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.
 		if next.Term < s.record.Term && !s.mayRepeatTerms {
 			return
@@ -196,7 +197,7 @@ func (w traceWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (s *simulation) newLogger(id membership.Node) *slog.Logger {
+func (s *simulation) newLogger(id block.NodeID) *slog.Logger {
 	if !s.IsTracing() {
 		return slog.New(slog.DiscardHandler)
 	}
@@ -214,10 +215,10 @@ func omitTime(groups []string, attribute slog.Attr) slog.Attr {
 
 func getImagePath(volume string) string { return "/volumes/" + volume + ".img" }
 
-func (s *simulation) isRunning(id membership.Node) bool { return s.Hosts[id].Process() != nil }
+func (s *simulation) isRunning(id block.NodeID) bool { return s.Hosts[id].Process() != nil }
 
 // start starts the node's process unless it runs.
-func (s *simulation) start(id membership.Node) {
+func (s *simulation) start(id block.NodeID) {
 	if !s.isRunning(id) {
 		s.nodes[id] = s.startOn(s.Hosts[id])
 	}
@@ -272,7 +273,7 @@ func (n *node) run(body func(t *task.Task) error, done func(error)) {
 }
 
 // runCommand runs body on the node's control loop, and advances the world until it returns.
-func (s *simulation) runCommand(id membership.Node, body func(t *task.Task, p *pair.Pair) error) (err error) {
+func (s *simulation) runCommand(id block.NodeID, body func(t *task.Task, p *pair.Pair) error) (err error) {
 	n, isDone := s.nodes[id], false
 	n.run(func(t *task.Task) error { return body(t, n.pair) }, func(result error) { err, isDone = result, true })
 	require(s.RunUntil(recoveryTimeout, func() bool { return isDone }), "a command on node %s did not return", id)
@@ -280,7 +281,7 @@ func (s *simulation) runCommand(id membership.Node, body func(t *task.Task, p *p
 }
 
 // stop begins a clean shutdown.
-func (s *simulation) stop(id membership.Node) {
+func (s *simulation) stop(id block.NodeID) {
 	if n := s.nodes[id]; s.isUp(id) {
 		n.isStopping = true
 		n.run(func(t *task.Task) error { return errors.Join(n.pair.StopProbe(t), n.pair.Stop(t)) }, func(err error) {
@@ -291,11 +292,11 @@ func (s *simulation) stop(id membership.Node) {
 }
 
 // isUp reports whether the node has started and accepts commands.
-func (s *simulation) isUp(id membership.Node) bool {
+func (s *simulation) isUp(id block.NodeID) bool {
 	return s.isRunning(id) && s.nodes[id].isStarted && !s.nodes[id].isStopping
 }
 
-func (s *simulation) getStatus(id membership.Node) admin.Status {
+func (s *simulation) getStatus(id block.NodeID) admin.Status {
 	if !s.isUp(id) {
 		return admin.Status{}
 	}
@@ -304,7 +305,7 @@ func (s *simulation) getStatus(id membership.Node) admin.Status {
 
 func (s *simulation) isInSync() bool {
 	witness := s.Witness.GetSnapshot()
-	isNodeInSync := func(id membership.Node) bool {
+	isNodeInSync := func(id block.NodeID) bool {
 		status := s.getStatus(id)
 		return status.State == admin.InSync && status.Term == witness.Record.Term
 	}

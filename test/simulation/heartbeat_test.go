@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // cutHeartbeats cuts the control connection from sender. It suspends the guests, whose reads would wait for a lease.
-func (c *scenario) cutHeartbeats(sender membership.Node) {
+func (c *scenario) cutHeartbeats(sender block.NodeID) {
 	c.isIdle = true
 	c.RunFor(time.Second)
 	c.Network.CutControlFrom(sender)
@@ -24,7 +24,7 @@ func (c *scenario) keepLinkBusy(duration time.Duration) {
 }
 
 func TestSaturatedLinkDelaysHeartbeatsWithoutExclusion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, sender membership.Node) {
+	runForEachRole(t, func(c *scenario, sender block.NodeID) {
 		term, reconnectCount := c.record.Term, c.getStatus(c.primary).Counters.Reconnects
 		c.cutHeartbeats(sender)
 		// Four successive retransmission timeouts take 3.75 s, which exceeds the takeover timeout too.
@@ -39,7 +39,7 @@ func TestSaturatedLinkDelaysHeartbeatsWithoutExclusion(t *testing.T) {
 }
 
 func TestStuckControlConnectionExcludesSecondary(t *testing.T) {
-	runForEachRole(t, func(c *scenario, sender membership.Node) {
+	runForEachRole(t, func(c *scenario, sender block.NodeID) {
 		promotionTerm := c.record.PromotionTerm
 		c.cutHeartbeats(sender)
 		c.keepLinkBusy(7 * time.Second)
@@ -51,7 +51,7 @@ func TestStuckControlConnectionExcludesSecondary(t *testing.T) {
 }
 
 func TestStuckLinkExcludesSecondaryAlthoughHeartbeatsArrive(t *testing.T) {
-	runForEachRole(t, func(c *scenario, sender membership.Node) {
+	runForEachRole(t, func(c *scenario, sender block.NodeID) {
 		promotionTerm := c.record.PromotionTerm
 		c.Network.CutLinkFrom(sender)
 		c.awaitSoleServer(c.primary, 15*time.Second)

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 // A rollback during the check may be seen only in a part that has yet to be read. The check begins with the newest writes, here at the end.

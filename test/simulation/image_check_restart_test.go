@@ -4,25 +4,24 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 func TestImageCheckResumesOnlyAfterCleanStopWithUnchangedImage(t *testing.T) {
 	const minCheckedBytes, spreadBytes = 2 << 30, spreadCount * spreadBlocks * block.Size
 	for name, test := range map[string]struct {
-		interrupt     func(c *scenario, id membership.Node)
+		interrupt     func(c *scenario, id block.NodeID)
 		keepsProgress bool
 	}{
-		"clean stop": {func(c *scenario, id membership.Node) { c.stopAndWait(id) }, true},
-		"crash after a clean restart": {func(c *scenario, id membership.Node) {
+		"clean stop": {func(c *scenario, id block.NodeID) { c.stopAndWait(id) }, true},
+		"crash after a clean restart": {func(c *scenario, id block.NodeID) {
 			c.stopAndWait(id)
 			c.start(id)
 			c.awaitInSync()
 			requireNoError(c.writeBlocks(c.record.Primary, spreadVolume, 0, 1))
 			c.crash(id)
 		}, false},
-		"changed image": {func(c *scenario, id membership.Node) {
+		"changed image": {func(c *scenario, id block.NodeID) {
 			disk := c.Hosts[id].Disk
 			backup := disk.TakeSnapshot()
 			c.stopAndWait(id)
@@ -30,7 +29,7 @@ func TestImageCheckResumesOnlyAfterCleanStopWithUnchangedImage(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, id membership.Node) {
+			runForEachRole(t, func(c *scenario, id block.NodeID) {
 				c.createSpreadVolume()
 				c.crash(id)
 				c.delayDisk(id, 40*time.Millisecond)
@@ -50,7 +49,7 @@ func TestImageCheckResumesOnlyAfterCleanStopWithUnchangedImage(t *testing.T) {
 	}
 }
 
-func (c *scenario) getUncheckedBytes(id membership.Node) (uncheckedBytes int64) {
+func (c *scenario) getUncheckedBytes(id block.NodeID) (uncheckedBytes int64) {
 	if !c.isUp(id) {
 		return 0
 	}

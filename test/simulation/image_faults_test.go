@@ -5,25 +5,25 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 
 // This file has the faults that change or hide the data of an image.
 
-func (r *checkedRun) flipBit(id membership.Node, b *blockState) {
+func (r *checkedRun) flipBit(id block.NodeID, b *blockState) {
 	r.Hosts[id].Disk.DamageBlock(r.getPath(id, b.volume), b.index)
 	r.oracle.recordDamage(id)
 }
 
-func (r *checkedRun) markUnreadable(id membership.Node, b *blockState) {
+func (r *checkedRun) markUnreadable(id block.NodeID, b *blockState) {
 	r.Hosts[id].Disk.MarkUnreadable(r.getPath(id, b.volume), b.index)
 	r.oracle.recordDamage(id)
 }
 
 // redirectWrites makes the disk of id acknowledge its next blockCount writes to tracked blocks without executing
 // them. With isMisdirected, their data replaces other blocks.
-func (r *checkedRun) redirectWrites(id membership.Node, blockCount int, isMisdirected bool) {
+func (r *checkedRun) redirectWrites(id block.NodeID, blockCount int, isMisdirected bool) {
 	o, disk := r.oracle, r.Hosts[id].Disk
 	disk.RedirectWrite = func(path string, index int64) int64 {
 		volume := r.getVolume(id, path)
@@ -46,7 +46,7 @@ func (r *checkedRun) redirectWrites(id membership.Node, blockCount int, isMisdir
 }
 
 // failReads makes reads of the files that end with pathSuffix fail for duration.
-func (r *checkedRun) failReads(id membership.Node, pathSuffix string, rate float64, duration time.Duration) {
+func (r *checkedRun) failReads(id block.NodeID, pathSuffix string, rate float64, duration time.Duration) {
 	faults := &r.Hosts[id].Disk.Faults
 	r.Tracef("%s: reads of *%s fail at the rate %v for %v", id, pathSuffix, rate, duration)
 	faults.PathSuffix, faults.ReadErrorRate = pathSuffix, rate
@@ -54,17 +54,17 @@ func (r *checkedRun) failReads(id membership.Node, pathSuffix string, rate float
 }
 
 // hasFailedSync reports whether a sync of an image has ever failed on id.
-func (r *checkedRun) hasFailedSync(id membership.Node) bool {
+func (r *checkedRun) hasFailedSync(id block.NodeID) bool {
 	return slices.ContainsFunc(volumeNames, func(name string) bool { return r.Hosts[id].Disk.GetSyncFailureTime(r.getPath(id, name)) > 0 })
 }
 
 // restoreImage returns one image of the stopped node id to the state of b, and leaves the metadata as it is.
-func (r *checkedRun) restoreImage(id membership.Node, volume string, b backup) {
+func (r *checkedRun) restoreImage(id block.NodeID, volume string, b backup) {
 	r.replaceImage(id, volume, func(disk *world.Disk, path string) { disk.RestoreFile(b.snapshot, path) })
 }
 
 // replaceImage runs replace, which changes or removes an image.
-func (r *checkedRun) replaceImage(id membership.Node, volume string, replace func(disk *world.Disk, path string)) {
+func (r *checkedRun) replaceImage(id block.NodeID, volume string, replace func(disk *world.Disk, path string)) {
 	replace(r.Hosts[id].Disk, getImagePath(volume))
 	n := &r.oracle.nodes[id]
 	n.replacedImages = append(n.replacedImages, volume)
@@ -83,7 +83,7 @@ func (r *checkedRun) replaceImage(id membership.Node, volume string, replace fun
 }
 
 // exchangeImages makes the path of each volume on the stopped node id lead to the other's image.
-func (r *checkedRun) exchangeImages(id membership.Node) {
+func (r *checkedRun) exchangeImages(id block.NodeID) {
 	r.Hosts[id].Disk.ExchangeFiles(getImagePath(volumeNames[0]), getImagePath(volumeNames[1]))
 	r.hasExchangedImages[id] = !r.hasExchangedImages[id]
 }

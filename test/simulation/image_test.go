@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 const (
@@ -30,8 +29,8 @@ type imageScenario struct {
 	causes []divergence.Cause
 }
 
-func runImageScenario(t *testing.T, script func(c *imageScenario, faultyNode membership.Node)) {
-	runForEachRole(t, func(base *scenario, faultyNode membership.Node) {
+func runImageScenario(t *testing.T, script func(c *imageScenario, faultyNode block.NodeID)) {
+	runForEachRole(t, func(base *scenario, faultyNode block.NodeID) {
 		c, path := &imageScenario{scenario: base, backup: map[int64][]byte{}}, getImagePath(namedVolume)
 		c.histories[namedVolume] = history{}
 		for _, host := range c.Hosts {
@@ -64,7 +63,7 @@ func (c *imageScenario) writeSettled(indexes ...int64) {
 	c.RunFor(settleDuration)
 }
 
-func (c *scenario) stopAndWait(ids ...membership.Node) {
+func (c *scenario) stopAndWait(ids ...block.NodeID) {
 	for _, id := range ids {
 		c.stop(id)
 	}
@@ -72,7 +71,7 @@ func (c *scenario) stopAndWait(ids ...membership.Node) {
 }
 
 // restartCleanly stores the metadata of id, and gives it its former role.
-func (c *imageScenario) restartCleanly(id membership.Node) {
+func (c *imageScenario) restartCleanly(id block.NodeID) {
 	c.stopAndWait(id)
 	c.rejoin()
 }
@@ -86,7 +85,7 @@ func (c *imageScenario) rejoin() {
 }
 
 // requireCatchUp restores the image of the stopped node id, and requires the latest writes on both nodes once no image is unchecked.
-func (c *imageScenario) requireCatchUp(id membership.Node) {
+func (c *imageScenario) requireCatchUp(id block.NodeID) {
 	for index := range int64(volumeSize / block.Size) {
 		if content := c.backup[index]; content != nil {
 			c.Hosts[id].Disk.SetBlock(getImagePath(namedVolume), index, content)
@@ -96,7 +95,7 @@ func (c *imageScenario) requireCatchUp(id membership.Node) {
 	c.start(nodeB)
 	require(c.RunUntil(recoveryTimeout, c.isChecked), "the pair is not in sync and checked")
 	for index := range c.backup {
-		for _, holder := range []membership.Node{nodeA, nodeB} {
+		for _, holder := range []block.NodeID{nodeA, nodeB} {
 			c.requireOnDisk("the image of an in-sync pair", holder, namedVolume, index*block.Size, block.Size, false, anyWrite)
 		}
 	}
@@ -111,7 +110,7 @@ func listSpacedBlocks(count, first int64) (indexes []int64) {
 }
 
 func TestRestoredImageIsNotExcusedByOutdatedDirtySet(t *testing.T) {
-	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+	runImageScenario(t, func(c *imageScenario, faultyNode block.NodeID) {
 		c.configure = func(options *pair.Options) { options.StateInterval, options.IntentInterval = time.Second, time.Second }
 		c.restartCleanly(faultyNode)
 		writeRepeatedly := func(indexes ...int64) {
@@ -132,29 +131,29 @@ func TestRestoredImageIsNotExcusedByOutdatedDirtySet(t *testing.T) {
 }
 
 func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
-	for name, stopNodes := range map[string]func(c *imageScenario, faultyNode membership.Node){
-		"crashed node": func(c *imageScenario, faultyNode membership.Node) { c.crash(faultyNode) },
-		"stopped node": func(c *imageScenario, faultyNode membership.Node) { c.stopAndWait(faultyNode) },
-		"stopped pair": func(c *imageScenario, _ membership.Node) { c.stopAndWait(nodeA, nodeB) },
-		"crashed pair, after the intent mark is cleared": func(c *imageScenario, faultyNode membership.Node) {
+	for name, stopNodes := range map[string]func(c *imageScenario, faultyNode block.NodeID){
+		"crashed node": func(c *imageScenario, faultyNode block.NodeID) { c.crash(faultyNode) },
+		"stopped node": func(c *imageScenario, faultyNode block.NodeID) { c.stopAndWait(faultyNode) },
+		"stopped pair": func(c *imageScenario, _ block.NodeID) { c.stopAndWait(nodeA, nodeB) },
+		"crashed pair, after the intent mark is cleared": func(c *imageScenario, faultyNode block.NodeID) {
 			c.restartCleanly(faultyNode)
 			c.restartCleanly(faultyNode.Peer())
 			c.crash(nodeA)
 			c.crash(nodeB)
 		},
-		"crashed node, whose peer has crashed since the write": func(c *imageScenario, faultyNode membership.Node) {
+		"crashed node, whose peer has crashed since the write": func(c *imageScenario, faultyNode block.NodeID) {
 			c.crash(faultyNode.Peer())
 			c.rejoin()
 			c.RunFor(settleDuration)
 			c.crash(faultyNode)
 		},
-		"crashed node, whose peer restarts cleanly": func(c *imageScenario, faultyNode membership.Node) {
+		"crashed node, whose peer restarts cleanly": func(c *imageScenario, faultyNode block.NodeID) {
 			c.crash(faultyNode)
 			c.stopAndWait(faultyNode.Peer())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+			runImageScenario(t, func(c *imageScenario, faultyNode block.NodeID) {
 				c.writeSettled(lastArea)
 				clear(c.backup)
 				c.writeSettled(7)
@@ -167,7 +166,7 @@ func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
 
 // Block 5 is stale, and each later write is overwritten while the node is away.
 func TestRestoredImageCatchesUpIfLaterWritesAreDirty(t *testing.T) {
-	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+	runImageScenario(t, func(c *imageScenario, faultyNode block.NodeID) {
 		hotBlocks := append(listSpacedBlocks(40, 1000), 6, lastArea)
 		c.writeSettled(append([]int64{5}, hotBlocks...)...)
 		c.crash(faultyNode)
@@ -178,9 +177,9 @@ func TestRestoredImageCatchesUpIfLaterWritesAreDirty(t *testing.T) {
 }
 
 func TestIntactNamedImageIsNotComparedInFull(t *testing.T) {
-	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+	runImageScenario(t, func(c *imageScenario, faultyNode block.NodeID) {
 		hotBlocks := append(listSpacedBlocks(40, 1000), lastArea)
-		for _, stopNode := range []func(membership.Node){c.crash, c.cutPower, func(id membership.Node) { c.stopAndWait(id) }} {
+		for _, stopNode := range []func(block.NodeID){c.crash, c.cutPower, func(id block.NodeID) { c.stopAndWait(id) }} {
 			c.writeSettled(hotBlocks...)
 			c.writeEach(hotBlocks[:30]...)
 			stopNode(faultyNode)
@@ -195,7 +194,7 @@ func TestIntactNamedImageIsNotComparedInFull(t *testing.T) {
 }
 
 func TestEarlierCrashOfSourceAddsNothingToResync(t *testing.T) {
-	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+	runImageScenario(t, func(c *imageScenario, faultyNode block.NodeID) {
 		c.writeSettled(lastArea, 7)
 		c.crash(faultyNode.Peer())
 		c.rejoin()
@@ -210,7 +209,7 @@ func TestEarlierCrashOfSourceAddsNothingToResync(t *testing.T) {
 }
 
 func TestOneDamagedBlockDoesNotStopSoleNode(t *testing.T) {
-	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+	runImageScenario(t, func(c *imageScenario, faultyNode block.NodeID) {
 		c.writeSettled(7, lastArea)
 		c.crash(faultyNode.Peer())
 		c.awaitSoleServer(faultyNode, 10*time.Second)
@@ -228,7 +227,7 @@ func TestOneDamagedBlockDoesNotStopSoleNode(t *testing.T) {
 }
 
 func TestReadErrorsAtStartDoNotMakeSoleDiskOld(t *testing.T) {
-	runImageScenario(t, func(c *imageScenario, soleNode membership.Node) {
+	runImageScenario(t, func(c *imageScenario, soleNode block.NodeID) {
 		c.writeSettled(7, lastArea)
 		c.crash(soleNode.Peer())
 		c.awaitSoleServer(soleNode, 10*time.Second)

@@ -8,14 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/metadata"
 )
 
 const (
@@ -92,7 +91,7 @@ func (c *creation) killSecondaryAtStep(step int, trigger func(), isLastStep func
 	}
 }
 
-func (c *creation) isReadyOn(id membership.Node) bool {
+func (c *creation) isReadyOn(id block.NodeID) bool {
 	return slices.ContainsFunc(c.getStatus(id).Volumes, func(v admin.Volume) bool { return v.Name == c.spec.Name && v.ReadySize > 0 })
 }
 
@@ -141,7 +140,7 @@ func (c *creation) requireNoDamageReport() {
 	}
 }
 
-func (c *creation) removeCatalog(id membership.Node) {
+func (c *creation) removeCatalog(id block.NodeID) {
 	c.Hosts[id].Disk.RemoveFile(catalogPath)
 	c.Hosts[id].Disk.RemoveFile(catalogPath + metadata.MirrorSuffix)
 }

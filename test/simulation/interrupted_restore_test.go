@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 

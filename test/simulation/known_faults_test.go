@@ -6,15 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 	"twindisk/test/simulation/world"
 )
 
-// Each test is one way in which release 0.2.1 lost data or gave a wrong answer. journal/simulator.md lists them.
+// Each test is one way in which release 0.2.1 lost data or gave a wrong answer. journal/design/simulator.md lists them.
 
 // settleTime covers the checkpoints after which no write is unsynced.
 const settleTime = 6 * time.Second
@@ -98,7 +97,7 @@ func TestL03TransientReadErrorsDuringResyncLoseNoBlock(t *testing.T) {
 }
 
 // damageOneFile damages one metadata file of the stopped node id.
-func (r *checkedRun) damageOneFile(id membership.Node, kind fileDamage) {
+func (r *checkedRun) damageOneFile(id block.NodeID, kind fileDamage) {
 	existing := r.listMetadataPaths(id)
 	paths := []string{drawElement(r.simulation, existing)}
 	if kind == exchangedFile {
@@ -264,7 +263,7 @@ func TestL11ExcludedNodeNeverServesAfterWitnessRestore(t *testing.T) {
 }
 
 func TestL12RestoredStoreCatchesUpBeforeItServes(t *testing.T) {
-	restartAndWrite := func(r *checkedRun, ids ...membership.Node) {
+	restartAndWrite := func(r *checkedRun, ids ...block.NodeID) {
 		r.backups[r.primary] = []backup{r.takeBackup(r.primary)}
 		for _, id := range ids {
 			r.start(id)

@@ -5,24 +5,24 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 // runDegraded runs script with each role as the survivor of a crash of its peer.
-func runDegraded(t *testing.T, script func(c *scenario, survivor membership.Node)) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+func runDegraded(t *testing.T, script func(c *scenario, survivor block.NodeID)) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.degrade(survivor)
 		script(c, survivor)
 	})
 }
 
 // degrade returns while survivor serves alone, with requests in flight.
-func (c *scenario) degrade(survivor membership.Node) {
+func (c *scenario) degrade(survivor block.NodeID) {
 	c.crash(survivor.Peer())
 	c.awaitSoleServer(survivor, 5*time.Second)
 	c.RunFor(time.Duration(c.Random.Int64N(int64(3 * time.Second))))
@@ -31,7 +31,7 @@ func (c *scenario) degrade(survivor membership.Node) {
 }
 
 func TestSoleNodeStopsWithoutWitnessLease(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.Witness.SetReachable(survivor, false)
 		c.RunFor(membership.WitnessLeaseDuration / 2)
 		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
@@ -48,7 +48,7 @@ func TestSoleNodeStopsWithoutWitnessLease(t *testing.T) {
 
 // The volumes' loops may run before the control loop has noticed the pause.
 func TestResumedSoleNodeAnswersNothingWithoutLease(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.pause(survivor)
 		c.Witness.SetReachable(survivor, false)
 		c.RunFor(membership.WitnessLeaseDuration)
@@ -59,7 +59,7 @@ func TestResumedSoleNodeAnswersNothingWithoutLease(t *testing.T) {
 }
 
 func TestSoleNodeStopsCleanlyAsItsLeaseExpires(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.Witness.SetReachable(survivor, false)
 		expiry := c.Witness.GetSnapshot().Lease.RenewedAt + membership.WitnessLeaseDuration*9/10
 		c.RunFor(expiry - c.Hosts[survivor].Now() - 50*time.Millisecond)
@@ -79,7 +79,7 @@ func TestSoleNodeStopsCleanlyAsItsLeaseExpires(t *testing.T) {
 }
 
 // restartPeerWithoutWitness cuts both nodes off from the witness, and waits until the excluded one mirrors again.
-func (c *scenario) restartPeerWithoutWitness(survivor membership.Node) {
+func (c *scenario) restartPeerWithoutWitness(survivor block.NodeID) {
 	c.Witness.SetReachable(nodeA, false)
 	c.Witness.SetReachable(nodeB, false)
 	c.start(survivor.Peer())
@@ -90,7 +90,7 @@ func (c *scenario) restartPeerWithoutWitness(survivor membership.Node) {
 }
 
 func TestDegradedPairNeedsWitnessLeaseAlthoughConnected(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.restartPeerWithoutWitness(survivor)
 		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
 		c.requireReadable(volumeNames[0], 0, block.Size)
@@ -104,7 +104,7 @@ func TestDegradedPairNeedsWitnessLeaseAlthoughConnected(t *testing.T) {
 }
 
 func TestResyncNeedsNoWitnessLease(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.isIdle = true
 		c.Witness.SetDown(true)
 		c.RunFor(membership.WitnessLeaseDuration)
@@ -115,7 +115,7 @@ func TestResyncNeedsNoWitnessLease(t *testing.T) {
 }
 
 func TestRejoinDelaysNoRequest(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.start(survivor.Peer())
 		require(c.RunUntil(recoveryTimeout, func() bool { return containsPhrase(c.getStatus(survivor).Problems, string(membership.Rejoin)) }), "no rejoin began")
 		c.maxLatency = 0
@@ -154,7 +154,7 @@ func TestCloneAndConnectedOriginalNeverServeTogether(t *testing.T) {
 }
 
 func TestSoleNodeWaitsForLeaseOnlyAfterPowerLoss(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.crashAndRestart(survivor)
 		c.awaitSoleServer(survivor, time.Second)
 		c.stopAndWait(survivor)
@@ -172,12 +172,12 @@ func TestSoleNodeWaitsForLeaseOnlyAfterPowerLoss(t *testing.T) {
 }
 
 func TestRolledBackSoleCopyIsRefused(t *testing.T) {
-	for name, endService := range map[string]func(c *scenario, id membership.Node){
-		"renewal":    func(c *scenario, _ membership.Node) { c.RunFor(2 * time.Second) },
-		"clean stop": func(c *scenario, id membership.Node) { c.stopAndWait(id) },
+	for name, endService := range map[string]func(c *scenario, id block.NodeID){
+		"renewal":    func(c *scenario, _ block.NodeID) { c.RunFor(2 * time.Second) },
+		"clean stop": func(c *scenario, id block.NodeID) { c.stopAndWait(id) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runDegraded(t, func(c *scenario, survivor membership.Node) {
+			runDegraded(t, func(c *scenario, survivor block.NodeID) {
 				c.isIdle = true
 				c.stopAndWait(survivor)
 				backup := c.Hosts[survivor].Disk.TakeSnapshot()
@@ -202,7 +202,7 @@ func TestRolledBackSoleCopyIsRefused(t *testing.T) {
 
 // Neither the witness nor the peer has seen the lost writes, but the run directory has.
 func TestDiskRestoredWithinBootIsRefused(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.stopWitness()
 		c.stopAndWait(c.primary, c.secondary)
 		backup := c.Hosts[faultyNode].Disk.TakeSnapshot()

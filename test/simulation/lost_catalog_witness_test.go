@@ -5,17 +5,17 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
-func (c *scenario) removeCatalogFiles(id membership.Node) {
+func (c *scenario) removeCatalogFiles(id block.NodeID) {
 	for _, suffix := range []string{"", mirrorSuffix} {
 		c.Hosts[id].Disk.RemoveFile(metadataDirectory + "catalog" + suffix)
 	}
 }
 
 func TestPairServesAfterOutageWithWitnessAndLossOfOneCatalog(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.writeColdVolume()
 		c.cutPowerOfBoth()
 		c.Witness.Restore(c.Witness.GetSnapshot())

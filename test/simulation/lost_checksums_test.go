@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/checksum"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/checksum"
 	"twindisk/test/simulation/world"
 )
 
@@ -47,7 +46,7 @@ func TestUnreadableChecksumsDuringResyncLoseNoBlock(t *testing.T) {
 func TestRandomFaultsWithDamagedChecksumFiles(t *testing.T) {
 	forEachSeed(t, 40, func(s *simulation) {
 		r := startRunWithoutChecksumCache(s)
-		damage := func(id membership.Node) {
+		damage := func(id block.NodeID) {
 			paths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !isChecksumFile(path) })
 			r.damageStopped(id, func() {
 				if len(paths) > 0 && r.canLoseMetadata(id, 0) {
@@ -56,7 +55,7 @@ func TestRandomFaultsWithDamagedChecksumFiles(t *testing.T) {
 				}
 			})
 		}
-		failReads := func(id membership.Node) { r.failReads(id, "", drawElement(s, []float64{0.3, 1}), 3*time.Second) }
+		failReads := func(id block.NodeID) { r.failReads(id, "", drawElement(s, []float64{0.3, 1}), 3*time.Second) }
 		steps := r.drawSteps([]fault{r.crash, r.cutPower, r.stop, r.restart, r.restart, r.restartAll, r.switchOver})
 		first := s.Random.IntN(len(steps))
 		r.runSteps(slices.Insert(steps, first, drawElement(s, []fault{damage, failReads}), drawElement(s, r.listStorageFaults())))

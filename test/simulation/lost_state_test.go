@@ -5,26 +5,26 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
 // In these tests a node's state is replaced by an earlier one, and little else remembers the later one.
 
 // restoreMetadataFiles returns the metadata of the stopped node id to the state of snapshot, in place. The images stay.
-func (c *scenario) restoreMetadataFiles(id membership.Node, snapshot world.DiskSnapshot) {
+func (c *scenario) restoreMetadataFiles(id block.NodeID, snapshot world.DiskSnapshot) {
 	for _, path := range c.listMetadataPaths(id) {
 		c.Hosts[id].Disk.RestoreFile(snapshot, path)
 	}
 }
 
 // takeIdleSnapshot writes, and returns a snapshot that has the checkpoint of that write.
-func (c *scenario) takeIdleSnapshot(id membership.Node) world.DiskSnapshot {
+func (c *scenario) takeIdleSnapshot(id block.NodeID) world.DiskSnapshot {
 	c.isIdle = true
 	requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
 	c.RunFor(3 * time.Second)
@@ -44,7 +44,7 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 		"superblocks are removed": {isRebooted: true, isRemoved: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, survivor membership.Node) {
+			runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 				disk := c.Hosts[survivor].Disk
 				backup := disk.TakeSnapshot()
 				if idleBackup := c.takeIdleSnapshot(survivor); test.isIdleBackup {
@@ -100,7 +100,7 @@ func listSuperblockPaths() []string { return []string{superblockPath, superblock
 
 // The run directory shows that the lost state had no later term.
 func TestDiskRestoredWithinBootCatchesUpAfterWitnessRestart(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		backup := c.Hosts[faultyNode].Disk.TakeSnapshot()
 		c.takeIdleSnapshot(faultyNode)
 		c.stopWitness()
@@ -114,15 +114,15 @@ func TestDiskRestoredWithinBootCatchesUpAfterWitnessRestart(t *testing.T) {
 
 // The node has written nothing between the backup and the last renewal of its lease.
 func TestRenewalExposesBackupOfIdleSoleNode(t *testing.T) {
-	for name, awaitRenewal := range map[string]func(c *scenario, id membership.Node){
-		"periodic": func(c *scenario, _ membership.Node) { c.RunFor(1300 * time.Millisecond) },
-		"first of a process": func(c *scenario, id membership.Node) {
+	for name, awaitRenewal := range map[string]func(c *scenario, id block.NodeID){
+		"periodic": func(c *scenario, _ block.NodeID) { c.RunFor(1300 * time.Millisecond) },
+		"first of a process": func(c *scenario, id block.NodeID) {
 			c.crashAndRestart(id)
 			c.awaitSoleServer(id, time.Second)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runDegraded(t, func(c *scenario, survivor membership.Node) {
+			runDegraded(t, func(c *scenario, survivor block.NodeID) {
 				c.isIdle = true
 				c.RunFor(5 * time.Second)
 				backup := c.Hosts[survivor].Disk.TakeSnapshot()
@@ -138,7 +138,7 @@ func TestRenewalExposesBackupOfIdleSoleNode(t *testing.T) {
 }
 
 // restoreAsCopy reboots id with new files that have the content of snapshot.
-func (c *scenario) restoreAsCopy(id membership.Node, snapshot world.DiskSnapshot) {
+func (c *scenario) restoreAsCopy(id block.NodeID, snapshot world.DiskSnapshot) {
 	c.Hosts[id].PowerOff()
 	disk := c.Hosts[id].Disk
 	disk.Restore(snapshot)
@@ -151,7 +151,7 @@ func (c *scenario) restoreAsCopy(id membership.Node, snapshot world.DiskSnapshot
 
 // The witness has heard of nothing since the copy was made.
 func TestCopiedFilesOfSoleNodeAreRefused(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.stopWitness()
 		backup := c.Hosts[survivor].Disk.TakeSnapshot()
 		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
@@ -174,7 +174,7 @@ func TestCopiedFilesOfBothNodesAndWitnessAreRefused(t *testing.T) {
 
 // An operator moves the data directory while the daemon is stopped.
 func TestFilesCopiedWithinBootStayCurrent(t *testing.T) {
-	runDegraded(t, func(c *scenario, survivor membership.Node) {
+	runDegraded(t, func(c *scenario, survivor block.NodeID) {
 		c.stopAndWait(survivor)
 		disk := c.Hosts[survivor].Disk
 		snapshot := disk.TakeSnapshot()
@@ -224,7 +224,7 @@ func TestRandomLossOfStoreAndWitness(t *testing.T) {
 		r.takeBackup(nodeA)
 		r.takeBackup(nodeB)
 		r.RunFor(checkpointDelay)
-		wipe := func(membership.Node) { r.Witness.Wipe() }
+		wipe := func(block.NodeID) { r.Witness.Wipe() }
 		steps := r.drawSteps([]fault{wipe, r.restoreWitness, r.backUpWitness, r.switchOver, r.cutPower, r.crash, r.isolate, r.restart, r.restart, r.healAll, r.restartAll})
 		steps[3+s.Random.IntN(10)] = r.replaceRandomStore
 		r.runSteps(steps)
@@ -238,7 +238,7 @@ func TestRandomLossOfMetadataOnBothNodes(t *testing.T) {
 		r.runRandomDelay()
 		r.startBurst()
 		first := drawElement(s, bothNodes)
-		for _, id := range []membership.Node{first, first.Peer()} {
+		for _, id := range []block.NodeID{first, first.Peer()} {
 			r.inject(r.endProcess, id)
 			r.runRandomDelay()
 		}
@@ -271,7 +271,7 @@ func TestRandomLossOfMetadataOnBothNodes(t *testing.T) {
 }
 
 func TestRolledBackCatalogDoesNotReplaceLostOne(t *testing.T) {
-	runForEachRole(t, func(c *scenario, restored membership.Node) {
+	runForEachRole(t, func(c *scenario, restored block.NodeID) {
 		backup := c.takeIdleSnapshot(restored)
 		c.createColdVolume()
 		c.RunFor(settleTime)

@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 
 // After the holder's readmission, only the secondary's state shows that it lacks an acknowledged write.
 func TestFlushFailsOnReadmittedHolderOfUnreadableWrite(t *testing.T) {
-	runForEachRole(t, func(c *scenario, loser membership.Node) {
+	runForEachRole(t, func(c *scenario, loser block.NodeID) {
 		holder, disk := loser.Peer(), c.Hosts[loser].Disk
 		c.writeColdVolume()
 		oldContent := disk.GetCurrentBlock(coldPath, faultyBlock)

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/checksum"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/checksum"
 	"twindisk/test/simulation/world"
 )
 
@@ -17,7 +17,7 @@ func TestWriteErrorOfEachMetadataFileIsCounted(t *testing.T) {
 				// With a cache, these few checksums would never be written to their files.
 				s.configure = func(options *pair.Options) { options.Checksums = checksum.NewCache(0) }
 				c, faultyNode := startScenario(s), bothNodes[s.seed%2]
-				getErrorCount := func(id membership.Node) int64 { return c.getStatus(id).Counters.DiskErrors }
+				getErrorCount := func(id block.NodeID) int64 { return c.getStatus(id).Counters.DiskErrors }
 				require(getErrorCount(faultyNode) == 0, "a healthy disk has %d errors", getErrorCount(faultyNode))
 				c.Hosts[faultyNode].Disk.Faults = world.DiskFaults{PathSuffix: suffix, WriteErrorRate: 1}
 				c.waitUntil(time.Minute, "counted", func() bool { return getErrorCount(faultyNode) > 0 })

@@ -8,16 +8,15 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/envelope"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/envelope"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 
-func (c *scenario) requireStartError(id membership.Node, phrases ...string) {
+func (c *scenario) requireStartError(id block.NodeID, phrases ...string) {
 	c.start(id)
 	c.waitUntil(time.Second, "refused to start", func() bool { return !c.isRunning(id) })
 	requireErrorText(c.nodes[id].startErr, phrases...)
@@ -30,7 +29,7 @@ func (c *scenario) requireReport(cause divergence.Cause) {
 }
 
 // editFirstBlock durably changes the first block of each file whose path ends with suffix.
-func (c *scenario) editFirstBlock(id membership.Node, suffix string, edit func(content []byte)) {
+func (c *scenario) editFirstBlock(id block.NodeID, suffix string, edit func(content []byte)) {
 	disk, editCount := c.Hosts[id].Disk, 0
 	for _, path := range disk.ListPaths() {
 		if strings.HasSuffix(path, suffix) {
@@ -86,7 +85,7 @@ func TestUnusableMetadataStopsNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				faultyNode := membership.Node(c.Random.IntN(2))
+				faultyNode := block.NodeID(c.Random.IntN(2))
 				c.stop(faultyNode)
 				c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(faultyNode) })
 				c.editFirstBlock(faultyNode, test.suffix, test.edit)

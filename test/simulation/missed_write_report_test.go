@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
+	"twindisk/internal/mirror/divergence"
 )
 
 // readmitWithoutWrite returns once the secondary is listed again, without the write to faultyBlock that the primary cannot read.

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 )
 
 func TestAcceptingLossLeavesUnreadableCopy(t *testing.T) {
-	runForEachLoss(t, func(c *scenario, loser membership.Node) {
+	runForEachLoss(t, func(c *scenario, loser block.NodeID) {
 		err := c.runCommand(c.record.Primary, func(t *task.Task, p *pair.Pair) error {
 			_, err := p.Repair(t, admin.RepairSpec{Scope: admin.Scope{Volume: coldVolume}, Source: loser, AcceptsLoss: true}, admin.Operation{})
 			return err

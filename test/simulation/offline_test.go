@@ -4,11 +4,11 @@ import (
 	"io/fs"
 	"testing"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/eventloop"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // deniedPathFileSystem refuses to open one path.
@@ -36,7 +36,7 @@ func TestImageThatCannotBeOpenedLosesNoWrite(t *testing.T) {
 			}
 		}
 		r := startCheckedRun(s)
-		restartWithoutImage := func(id membership.Node) {
+		restartWithoutImage := func(id block.NodeID) {
 			r.endProcess(id)
 			lacksImage[id] = true
 			r.restart(id)
@@ -48,7 +48,7 @@ func TestImageThatCannotBeOpenedLosesNoWrite(t *testing.T) {
 				}
 			}
 		}
-		returnImages := func(membership.Node) {
+		returnImages := func(block.NodeID) {
 			for _, id := range bothNodes {
 				if startedWithoutImage[id] {
 					r.endProcess(id)

@@ -8,14 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/catalog"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/rangeset"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/catalog"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -80,7 +79,7 @@ func (r *checkedRun) overwriteBlocksThatStallResync() {
 }
 
 // acceptRefusedImages runs `volume accept-image` on each image for which id advises it, and restarts id if that has failed to start.
-func (r *checkedRun) acceptRefusedImages(id membership.Node) {
+func (r *checkedRun) acceptRefusedImages(id block.NodeID) {
 	// The other problems may quote the peer's refusal.
 	problems := slices.DeleteFunc(r.getStatus(id).Problems, func(problem string) bool { return !strings.HasPrefix(problem, "volume ") })
 	disk, hasAccepted := r.Hosts[id].Disk, false
@@ -102,7 +101,7 @@ func (r *checkedRun) acceptRefusedImages(id membership.Node) {
 }
 
 // removeMetadata follows the advice of a node that cannot read its metadata.
-func (r *checkedRun) removeMetadata(id membership.Node) {
+func (r *checkedRun) removeMetadata(id block.NodeID) {
 	for _, path := range r.listMetadataPaths(id) {
 		r.Hosts[id].Disk.RemoveFile(path)
 	}
@@ -122,7 +121,7 @@ func (r *checkedRun) runUntilInSync(timeout time.Duration) bool {
 
 // forcePromotionUnlessInSync promotes the node that holds more valid blocks, and lets its peer rejoin.
 // volumeCount is the size of that node's catalog at the promotion, or -1 without one.
-func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCount int) {
+func (r *checkedRun) forcePromotionUnlessInSync() (id block.NodeID, volumeCount int) {
 	if r.runUntilInSync(operatorDelay) {
 		return id, -1
 	}
@@ -139,7 +138,7 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCou
 	if !r.record.Degraded && r.oracle.nodes[id].hasLostMetadata {
 		id = id.Peer() // It was never excluded, and has its metadata.
 	}
-	hasVolumes := func(id membership.Node) bool { return len(r.getStatus(id).Volumes) >= len(volumeNames) }
+	hasVolumes := func(id block.NodeID) bool { return len(r.getStatus(id).Volumes) >= len(volumeNames) }
 	if validCounts[id] < validCounts[id.Peer()] && hasVolumes(id.Peer()) || !hasVolumes(id) {
 		id = id.Peer()
 	}
@@ -150,12 +149,12 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCou
 }
 
 // promote stops the peer of the running node id, and runs `promote --force`.
-func (r *checkedRun) promote(id membership.Node) {
+func (r *checkedRun) promote(id block.NodeID) {
 	r.preparePromotion(id)
 	r.runPromotion(id)
 }
 
-func (r *checkedRun) preparePromotion(id membership.Node) {
+func (r *checkedRun) preparePromotion(id block.NodeID) {
 	r.Tracef("operator: promotes %s", id)
 	r.isIdle = true
 	r.stopAndWait(id.Peer())
@@ -164,13 +163,13 @@ func (r *checkedRun) preparePromotion(id membership.Node) {
 	r.extraVolumes = extraVolumes{}
 }
 
-func (r *checkedRun) runPromotion(id membership.Node) {
+func (r *checkedRun) runPromotion(id block.NodeID) {
 	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 	r.oracle.noteUnfinishedCopies(id)
 }
 
 // rejoinDivergedNode starts id, and runs `rejoin --discard-local-writes` if its status asks for that.
-func (r *checkedRun) rejoinDivergedNode(id membership.Node) {
+func (r *checkedRun) rejoinDivergedNode(id block.NodeID) {
 	if !r.runUntilInSync(5*time.Second) && containsPhrase(r.getStatus(id).Problems, "discard-local-writes") {
 		r.discardLocalWrites(id)
 	}
@@ -233,13 +232,13 @@ func (r *checkedRun) releaseHoles(report divergence.Report) {
 }
 
 // correctImages stops id and undoes exchangeImages, if that is necessary.
-func (r *checkedRun) correctImages(id membership.Node) {
+func (r *checkedRun) correctImages(id block.NodeID) {
 	if r.hasExchangedImages[id] {
 		r.stopAndWait(id)
 		r.exchangeImages(id)
 	}
 }
 
-func (s *simulation) listMetadataPaths(id membership.Node) []string {
+func (s *simulation) listMetadataPaths(id block.NodeID) []string {
 	return slices.DeleteFunc(s.Hosts[id].Disk.ListPaths(), func(path string) bool { return !strings.HasPrefix(path, metadataDirectory) })
 }

@@ -3,12 +3,12 @@ package simulation
 import (
 	"slices"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // requireCauseOfRefusal precedes `volume accept-image`, which only a loss of the volume's metadata or a replaced image may require.
 // The command excuses nothing: the resync must still keep and report the bytes that it overwrites.
-func (o *oracle) requireCauseOfRefusal(id membership.Node, volume string) {
+func (o *oracle) requireCauseOfRefusal(id block.NodeID, volume string) {
 	n := &o.nodes[id]
 	_, isGroupLogDamaged := n.damagedFiles[groupLogPath]
 	_, isVolumeLogDamaged := n.damagedFiles[o.logPaths[volume]]

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // This file is rule 9: what a node can no longer know once both twins of a checksum file may lack a page.
@@ -31,7 +31,7 @@ type checksumFaults struct {
 func isChecksumFile(path string) bool { return strings.Contains(path, ".checksums") }
 
 // observeChecksumFile follows op on the checksum file at path on id.
-func (o *oracle) observeChecksumFile(id membership.Node, path string, op *store.Op) {
+func (o *oracle) observeChecksumFile(id block.NodeID, path string, op *store.Op) {
 	faults := &o.nodes[id].checksums
 	switch {
 	case op.Kind == store.Read && op.Err != nil:
@@ -48,7 +48,7 @@ func (o *oracle) observeChecksumFile(id membership.Node, path string, op *store.
 	}
 }
 
-func (o *oracle) noteInterruptedChecksumWrites(id membership.Node, paths ...string) {
+func (o *oracle) noteInterruptedChecksumWrites(id block.NodeID, paths ...string) {
 	faults := &o.nodes[id].checksums
 	for _, path := range paths {
 		if !slices.Contains(faults.interruptedPaths, path) {
@@ -59,7 +59,7 @@ func (o *oracle) noteInterruptedChecksumWrites(id membership.Node, paths ...stri
 }
 
 // checkChecksumLoss must follow each fault of a checksum file of id. An interrupted write loses a page only if its twin is damaged.
-func (o *oracle) checkChecksumLoss(id membership.Node) {
+func (o *oracle) checkChecksumLoss(id block.NodeID) {
 	n := &o.nodes[id]
 	for _, path := range slices.Sorted(maps.Keys(n.damagedFiles)) {
 		switch twinPath := getTwinPath(path); {
@@ -82,12 +82,12 @@ func (o *oracle) isFileOfVolume(path, volume string) bool {
 	return strings.HasPrefix(path, strings.TrimSuffix(o.logPaths[volume], "log"))
 }
 
-func (o *oracle) hasLostChecksums(id membership.Node, volume string) bool {
+func (o *oracle) hasLostChecksums(id block.NodeID, volume string) bool {
 	return slices.ContainsFunc(o.nodes[id].checksums.lostPaths, func(path string) bool { return o.isFileOfVolume(path, volume) })
 }
 
 // hasUnreadableChecksums reports that reads of both checksum files of volume have failed on id from since on.
-func (o *oracle) hasUnreadableChecksums(id membership.Node, volume string, since time.Duration) bool {
+func (o *oracle) hasUnreadableChecksums(id block.NodeID, volume string, since time.Duration) bool {
 	failedAt := o.nodes[id].checksums.readFailedAt
 	return slices.ContainsFunc(slices.Collect(maps.Keys(failedAt)), func(path string) bool {
 		return o.isFileOfVolume(path, volume) && min(failedAt[path], failedAt[getTwinPath(path)]) >= since

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -84,7 +84,7 @@ func (o *oracle) noteFault() {
 }
 
 // afterCommit calls commit if id, which has been healthy since startedAt, stays so until its log is committed.
-func (o *oracle) afterCommit(id membership.Node, startedAt time.Duration, commit func()) {
+func (o *oracle) afterCommit(id block.NodeID, startedAt time.Duration, commit func()) {
 	o.g.After(commitTime, func() {
 		if o.isHealthySince(id, startedAt) {
 			commit()
@@ -156,7 +156,7 @@ func (o *oracle) noteFlushStart(volume string) func() {
 }
 
 // settle records that the log of id durably says that w is durable there. isMirrored means that a flush of both nodes has covered w.
-func (o *oracle) settle(id membership.Node, volume string, w *write, isMirrored bool) {
+func (o *oracle) settle(id block.NodeID, volume string, w *write, isMirrored bool) {
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
 		// A failed discard that has reached no disk makes the zeros of a missed write valid, but does not replace that write.
 		content := b.copies[id].content
@@ -180,7 +180,7 @@ func (o *oracle) settle(id membership.Node, volume string, w *write, isMirrored 
 }
 
 // noteRead follows a read on id. If it has succeeded, the history allows its data.
-func (o *oracle) noteRead(id membership.Node, volume string, request *block.Request, startedAt time.Duration) {
+func (o *oracle) noteRead(id block.NodeID, volume string, request *block.Request, startedAt time.Duration) {
 	if o == nil {
 		return
 	}
@@ -221,7 +221,7 @@ func (o *oracle) requireStableRead(b *blockState, content []byte, startedAt time
 }
 
 // observeOperation follows the effect of each disk operation of id.
-func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op) {
+func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
 	for _, b := range node.misdirectedTo {
 		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
@@ -255,7 +255,7 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 }
 
 // noteBlockWrite follows op, which the product has submitted to change b on id.
-func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op) {
+func (o *oracle) noteBlockWrite(id block.NodeID, b *blockState, op *store.Op) {
 	content := zeroContent
 	if op.Kind == store.Write {
 		content = o.g.InternBlock(op.Data[b.index*block.Size-op.Offset:][:block.Size])
@@ -280,7 +280,7 @@ func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op)
 }
 
 // recordDamage must follow each fault that changes an image of id. It returns the new damage.
-func (o *oracle) recordDamage(id membership.Node) (damages []*damage) {
+func (o *oracle) recordDamage(id block.NodeID) (damages []*damage) {
 	for b := range o.iterateBlocks() {
 		content := o.getCopy(id, b)
 		isUndone := b.copies[id].damage != nil && bytes.Equal(content, b.newest) && o.isValid(b, content)
@@ -292,7 +292,7 @@ func (o *oracle) recordDamage(id membership.Node) (damages []*damage) {
 	return damages
 }
 
-func (o *oracle) addDamage(id membership.Node, b *blockState) *damage {
+func (o *oracle) addDamage(id block.NodeID, b *blockState) *damage {
 	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), previous: b.copies[id].damage, isExcused: o.nodes[id].hasLostMetadata}
 	b.copies[id].content, b.copies[id].damage, b.damages, b.served = d.content, d, append(b.damages, d), nil
 	b.allowCause(divergence.ChecksumMismatch, id)
@@ -300,7 +300,7 @@ func (o *oracle) addDamage(id membership.Node, b *blockState) *damage {
 }
 
 // observeCopy follows a change of the copy of b on id, by a write or by the loss of one.
-func (o *oracle) observeCopy(id membership.Node, b *blockState) {
+func (o *oracle) observeCopy(id block.NodeID, b *blockState) {
 	state := &b.copies[id]
 	previous, d := state.content, state.damage
 	state.content = o.getCopy(id, b)
@@ -319,7 +319,7 @@ func (o *oracle) observeCopy(id membership.Node, b *blockState) {
 
 // isExplainedByWrite reports whether id may be applying a write to b: one in flight, one that it may have missed
 // or torn, or a payload that it has logged while it served alone.
-func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
+func (o *oracle) isExplainedByWrite(id block.NodeID, b *blockState) bool {
 	return o.mayReplayPayload(id, b) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		isKnown := state.isForgotten && w.states[id.Peer()].knowsPeerSync
 		return mayBeTorn(w, state) || state.mayBeMissing && !isKnown
@@ -327,12 +327,12 @@ func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
 }
 
 // mayReplayPayload reports whether the log of id may hold the data of a write to b. It is freed before the peer is in sync, unless its write-back fails.
-func (o *oracle) mayReplayPayload(id membership.Node, b *blockState) bool {
+func (o *oracle) mayReplayPayload(id block.NodeID, b *blockState) bool {
 	return b.hasOpenWrite(id.Peer(), func(w *write, _ writeState) bool { return w.mayBeLogged && w.process.Host.Node == id })
 }
 
 // mayHaveReplayConflict reports whether the copy of b on id may be neither a payload of its log nor the version before one.
-func (o *oracle) mayHaveReplayConflict(id membership.Node, b *blockState) bool {
+func (o *oracle) mayHaveReplayConflict(id block.NodeID, b *blockState) bool {
 	isInterrupted := func(w *write, _ writeState) bool { return !w.isAcknowledged && w.process.Host.Node == id }
 	if !o.mayReplayPayload(id, b) && !b.copies[id].mayHaveUnreleasedPayload && (!o.g.isExcluded(id.Peer()) || !b.hasOpenWrite(id, isInterrupted)) {
 		return false

@@ -9,10 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -93,7 +92,7 @@ func (n *nodeState) hasOwnFiles(volume string) bool {
 }
 
 // hasLostMetadataOf is hasLostMetadata, unless the loss is limited to the files of other volumes.
-func (o *oracle) hasLostMetadataOf(id membership.Node, volume string) bool {
+func (o *oracle) hasLostMetadataOf(id block.NodeID, volume string) bool {
 	n := &o.nodes[id]
 	return n.hasLostStore() || n.hasLostMetadata && slices.ContainsFunc(slices.Collect(maps.Keys(n.damagedFiles)), func(path string) bool {
 		return n.wouldLoseFile(path) && !o.isFileOfOtherVolume(path, volume)
@@ -106,7 +105,7 @@ func (n *nodeState) hasLostStore() bool {
 }
 
 // noteError follows op, which has failed on the file at path on id.
-func (o *oracle) noteError(id membership.Node, path string, op *store.Op) {
+func (o *oracle) noteError(id block.NodeID, path string, op *store.Op) {
 	n, volume, length := &o.nodes[id], o.g.getVolume(id, path), int64(len(op.Data))
 	n.hadDiskError, n.impededAt = true, max(n.impededAt, o.g.Now())
 	if op.Kind != store.Read {
@@ -141,12 +140,12 @@ func (o *oracle) observeHosts() {
 	}
 }
 
-func (o *oracle) isHealthySince(id membership.Node, startedAt time.Duration) bool {
+func (o *oracle) isHealthySince(id block.NodeID, startedAt time.Duration) bool {
 	o.observeHosts()
 	return o.nodes[id].impededAt < startedAt
 }
 
-func (o *oracle) noteProcessEnd(id membership.Node) {
+func (o *oracle) noteProcessEnd(id block.NodeID) {
 	// A later fault may destroy the file of a report that no repair has followed yet.
 	if n := o.g.nodes[id]; n.isStarted {
 		o.g.reports = append(o.g.reports, n.pair.ListDivergences()...)
@@ -171,7 +170,7 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 	o.noteFault()
 }
 
-func (o *oracle) notePowerLoss(id membership.Node) {
+func (o *oracle) notePowerLoss(id block.NodeID) {
 	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail = o.g.Now(), true
 	o.nodes[id].forgetPeerSyncs()
 	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
@@ -180,7 +179,7 @@ func (o *oracle) notePowerLoss(id membership.Node) {
 }
 
 // noteTailLoss follows a power loss of id, or later damage to its log. Only flushes mirror the log of an in-sync node.
-func (o *oracle) noteTailLoss(id membership.Node) {
+func (o *oracle) noteTailLoss(id block.NodeID) {
 	if _, isDamaged := o.nodes[id].damagedFiles[groupLogPath]; isDamaged {
 		// The entry that has settled a block's last write may be gone.
 		for b := range o.iterateBlocks() {
@@ -207,7 +206,7 @@ func (o *oracle) noteTailLoss(id membership.Node) {
 }
 
 // noteCacheLoss follows the loss of the unsynced data of blocks on id. It calls mark for each of their open writes.
-func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark func(*blockState, *writeState)) {
+func (o *oracle) noteCacheLoss(id block.NodeID, blocks []*blockState, mark func(*blockState, *writeState)) {
 	o.g.noteLostCache(id)
 	for _, b := range blocks {
 		b.served = nil
@@ -263,7 +262,7 @@ func (n *nodeState) wouldLoseFile(paths ...string) bool {
 }
 
 // noteMetadataDamage follows damage to paths on node id. Damage to one twin of a file excuses nothing.
-func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
+func (o *oracle) noteMetadataDamage(id block.NodeID, paths ...string) {
 	n := &o.nodes[id]
 	if n.wouldLoseFile(paths...) {
 		backupTime, wasRestored := n.rolledBackTo, n.hasLostMetadata
@@ -287,7 +286,7 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 }
 
 // noteMetadataLoss records that the metadata of id is that of backupTime, or gone for 0. Later writes are open again.
-func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) {
+func (o *oracle) noteMetadataLoss(id block.NodeID, backupTime time.Duration) {
 	n := &o.nodes[id]
 	n.hasLostMetadata, n.hasEverLostMetadata, n.rolledBackTo, n.mayHaveShortImage = true, true, backupTime, true
 	n.forgetPeerSyncs()
@@ -332,7 +331,7 @@ func (o *oracle) checkListedMetadata() {
 			}
 		}
 	}
-	if slices.ContainsFunc(listed, func(id membership.Node) bool { return !o.nodes[id].hasLostMetadata }) {
+	if slices.ContainsFunc(listed, func(id block.NodeID) bool { return !o.nodes[id].hasLostMetadata }) {
 		return
 	}
 	o.mayNeedOperator = true
@@ -348,7 +347,7 @@ func (o *oracle) checkListedMetadata() {
 	if id := o.g.record.Primary.Peer(); o.g.isExcluded(id) && o.nodes[id].hasLostMetadata && o.nodes[id].isRestoredAsSole && o.leavesNoLaterState(id) {
 		o.g.mayRepeatTerms = true
 	}
-	unnoticed := slices.DeleteFunc(slices.Clone(listed), func(id membership.Node) bool { return !o.leavesNoLaterState(id) })
+	unnoticed := slices.DeleteFunc(slices.Clone(listed), func(id block.NodeID) bool { return !o.leavesNoLaterState(id) })
 	if len(unnoticed) == 0 {
 		return
 	}
@@ -375,7 +374,7 @@ func (n *nodeState) forgetPeerSyncs() {
 }
 
 // leavesNoLaterState reports that id has a backup, and that neither run directory, the peer's metadata nor the witness knows of a later state of it.
-func (o *oracle) leavesNoLaterState(id membership.Node) bool {
+func (o *oracle) leavesNoLaterState(id block.NodeID) bool {
 	n := &o.nodes[id]
 	// One state may have been in flight during the backup, and the next one may have been stored before it.
 	isPublished := len(n.publishedAt) >= 3 && slices.Min(n.publishedAt[len(n.publishedAt)-3:]) > n.rolledBackTo
@@ -384,7 +383,7 @@ func (o *oracle) leavesNoLaterState(id membership.Node) bool {
 }
 
 // knowsLaterExclusion reports that id has stored the record of its exclusion by a peer whose restored metadata precedes that proposal.
-func (o *oracle) knowsLaterExclusion(id membership.Node) bool {
+func (o *oracle) knowsLaterExclusion(id block.NodeID) bool {
 	peer, term := &o.nodes[id.Peer()], o.nodes[id].lastTerm
 	if o.g.isRunning(id) {
 		term = o.g.getStatus(id).Term
@@ -404,7 +403,7 @@ func (o *oracle) undoFlushes(b *blockState, backupTime time.Duration) {
 }
 
 // giveUpOpenWrites lets the pair continue from the state of id, as after a power loss of that node. The writes that had settled there by backupTime stay.
-func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState, backupTime time.Duration) {
+func (o *oracle) giveUpOpenWrites(id block.NodeID, b *blockState, backupTime time.Duration) {
 	for _, w := range b.copies[id].open {
 		isInBackup := w.states[id].onceSettledAt > 0 && w.states[id].onceSettledAt <= backupTime
 		if !isInBackup && (w.states[id].mayBeMissing || b.copies[id].isDamaged()) {
@@ -419,7 +418,7 @@ func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState, backupTime 
 }
 
 // noteForcedPromotion gives up the writes that the promoted node id does not hold. All others must stay correct.
-func (o *oracle) noteForcedPromotion(id membership.Node) {
+func (o *oracle) noteForcedPromotion(id block.NodeID) {
 	o.hasForcedPromotion = true
 	o.recordPromotion(id)
 	for b := range o.iterateBlocks() {

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 // This file allows the report of a payload that a restored or cloned node drops, because its image holds an earlier version.
@@ -18,7 +17,7 @@ const payloadLifetime = 400 * time.Millisecond
 type payloadWrites map[*blockState][]*write
 
 // collectPayloadWrites returns what a copy of the log of id may hold now, which includes the payloads of restored metadata.
-func (o *oracle) collectPayloadWrites(id membership.Node) payloadWrites {
+func (o *oracle) collectPayloadWrites(id block.NodeID) payloadWrites {
 	payloads := payloadWrites{}
 	for b := range o.iterateBlocks() {
 		if o.nodes[id].hasLostMetadata {
@@ -59,7 +58,7 @@ func (p payloadWrites) isMissingFrom(b *blockState, content []byte) bool {
 }
 
 // expectDroppedPayloads returns a predicate for the reports of a clone of id that is made now. It excuses no report of the original.
-func (o *oracle) expectDroppedPayloads(id membership.Node) func(divergence.Report) bool {
+func (o *oracle) expectDroppedPayloads(id block.NodeID) func(divergence.Report) bool {
 	payloads, isDropped := o.collectPayloadWrites(id), map[*blockState]bool{}
 	for b := range payloads {
 		isDropped[b] = payloads.isMissingFrom(b, o.getCopy(id, b))
@@ -73,7 +72,7 @@ func (o *oracle) expectDroppedPayloads(id membership.Node) func(divergence.Repor
 
 // isUnnoticedReplay reports that content is a payload of restored metadata whose rollback nothing can expose, and that the copy of b on id equals a write
 // from before that payload. A later write that has repeated that content leaves the same evidence as a power loss before the write-back. This is an open bug.
-func (o *oracle) isUnnoticedReplay(id membership.Node, b *blockState, content []byte) bool {
+func (o *oracle) isUnnoticedReplay(id block.NodeID, b *blockState, content []byte) bool {
 	n := &o.nodes[id]
 	return n.hasLostMetadata && o.leavesNoLaterState(id) && slices.ContainsFunc(n.restoredPayloads[b], func(payload *write) bool {
 		return b.holdsWrite(payload, content) && slices.ContainsFunc(b.writes, func(w *write) bool {

@@ -6,23 +6,23 @@ import (
 	"slices"
 	"strings"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/mirror/divergence"
 )
 
 // This file allows the reports of a forced promotion that name no single fault.
 
 // promotion is the state of a node's metadata when an operator promoted it.
 type promotion struct {
-	node membership.Node
+	node block.NodeID
 	// hasLostMetadata concerns any volume, and hasLostStore all of them.
 	hasLostMetadata, hasLostStore bool
 	// lostPaths holds its damaged first log files, and the files whose twins are damaged too.
 	lostPaths []string
 }
 
-func (o *oracle) recordPromotion(id membership.Node) {
+func (o *oracle) recordPromotion(id block.NodeID) {
 	n := &o.nodes[id]
 	paths := slices.Sorted(maps.Keys(n.damagedFiles))
 	o.promotions = append(o.promotions, promotion{
@@ -32,13 +32,13 @@ func (o *oracle) recordPromotion(id membership.Node) {
 	})
 }
 
-func (o *oracle) holdsNewest(id membership.Node, b *blockState) bool {
+func (o *oracle) holdsNewest(id block.NodeID, b *blockState) bool {
 	return bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest) && !b.copies[id].isDamaged()
 }
 
 // noteUnfinishedCopies follows the forced promotion of id. A volume whose first copy it has not finished, and which it
 // therefore does not serve, returns from the peer. If that has lost the volume's metadata too, no checksum exposes its damage.
-func (o *oracle) noteUnfinishedCopies(id membership.Node) {
+func (o *oracle) noteUnfinishedCopies(id block.NodeID) {
 	status := o.g.getStatus(id)
 	for _, name := range volumeNames {
 		isListed := slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name })

@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -14,7 +13,7 @@ import (
 
 const quarantineDirectory = metadataDirectory + "quarantine/"
 
-func (b *blockState) allowCause(cause divergence.Cause, ids ...membership.Node) {
+func (b *blockState) allowCause(cause divergence.Cause, ids ...block.NodeID) {
 	for _, id := range ids {
 		b.copies[id].causes[cause] = true
 	}
@@ -22,7 +21,7 @@ func (b *blockState) allowCause(cause divergence.Cause, ids ...membership.Node) 
 
 // requireSafeOverwrite is rule 4. The product must not spread damage or replace the last valid copy, and it must
 // keep the bytes that no record explains. content is about to replace the copy of b on id.
-func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content []byte) {
+func (o *oracle) requireSafeOverwrite(id block.NodeID, b *blockState, content []byte) {
 	state := &b.copies[id]
 	if bytes.Equal(content, state.content) {
 		return
@@ -57,7 +56,7 @@ func (o *oracle) mayBeInQuarantine(content []byte) bool {
 }
 
 // isLastTraceOfWrite reports whether content undoes the last copy of a flushed write whose record the node has lost.
-func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content []byte) bool {
+func (o *oracle) isLastTraceOfWrite(id block.NodeID, b *blockState, content []byte) bool {
 	if len(b.writes) == 0 || o.hasForcedPromotion && o.g.isExcluded(id) {
 		return false
 	}
@@ -80,10 +79,10 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		}
 		ids := bothNodes
 		if report.DamagedNode != nil {
-			ids = []membership.Node{*report.DamagedNode}
+			ids = []block.NodeID{*report.DamagedNode}
 		}
 		isExplained := func(index int64) bool {
-			return slices.ContainsFunc(ids, func(id membership.Node) bool { return o.explains(id, report.Volume, index, report.Cause) })
+			return slices.ContainsFunc(ids, func(id block.NodeID) bool { return o.explains(id, report.Volume, index, report.Cause) })
 		}
 		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
 			continue // Without its metadata, the node cannot name the blocks.
@@ -110,7 +109,7 @@ func (o *oracle) isLossOfExtraVolume(report divergence.Report) bool {
 }
 
 // explains reports whether a fault of node id explains the report of one block with cause.
-func (o *oracle) explains(id membership.Node, volume string, index int64, cause divergence.Cause) bool {
+func (o *oracle) explains(id block.NodeID, volume string, index int64, cause divergence.Cause) bool {
 	offset := index * block.Size
 	switch cause {
 	case divergence.SizeMismatch:

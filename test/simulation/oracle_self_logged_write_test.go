@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // The second write starts before the exclusion, and is acknowledged from the log alone. The peer's copy equals the last content of the image, but lacks that write.

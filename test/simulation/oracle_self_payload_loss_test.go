@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 

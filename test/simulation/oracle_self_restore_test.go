@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
 )
 
 // In these tests a restore leaves no later state, so the oracle must not rely on what has happened after the backup.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // The secondary has lost the result of its sync, and cannot read its copy. The primary's restore then equals a power loss before the flush.

@@ -4,10 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // Each case makes a healthy run look as if the product had broken one rule, which the oracle must name.
@@ -17,7 +16,7 @@ func TestOracleFindsEachViolation(t *testing.T) {
 			Volume: b.volume, Offset: b.index * block.Size, Length: block.Size, FirstBlock: b.index, BlockCount: 1, Cause: cause, DamagedNode: new(nodeA),
 		})
 	}
-	overwrite := func(r *checkedRun, id membership.Node, b *blockState, content []byte) {
+	overwrite := func(r *checkedRun, id block.NodeID, b *blockState, content []byte) {
 		r.Hosts[id].Disk.SetBlock(getImagePath(b.volume), b.index, content)
 		r.oracle.observeOperation(id, getImagePath(b.volume), &store.Op{Kind: store.Write, Offset: b.index * block.Size, Data: content})
 	}

@@ -6,13 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 var (
-	bothNodes   = []membership.Node{nodeA, nodeB}
+	bothNodes   = []block.NodeID{nodeA, nodeB}
 	zeroContent = make([]byte, block.Size)
 )
 
@@ -104,7 +103,7 @@ type writeState struct {
 
 // damage is a change that a fault has made to a node's copy of a block.
 type damage struct {
-	node    membership.Node
+	node    block.NodeID
 	time    time.Duration
 	content []byte
 	// previous is the damage that the copy had until then, or nil.
@@ -152,7 +151,7 @@ func (o *oracle) getBlock(volume string, index int64) *blockState {
 }
 
 // getCopy returns the content of b on node id, or nil if that is unreadable.
-func (o *oracle) getCopy(id membership.Node, b *blockState) []byte {
+func (o *oracle) getCopy(id block.NodeID, b *blockState) []byte {
 	disk, path := o.g.Hosts[id].Disk, o.g.getPath(id, b.volume)
 	if disk.IsUnreadable(path, b.index) {
 		return nil
@@ -171,7 +170,7 @@ func (o *oracle) isGenuine(b *blockState, content []byte) bool {
 }
 
 // hasOpenWrite reports whether the state on id of one of its open writes satisfies predicate.
-func (b *blockState) hasOpenWrite(id membership.Node, predicate func(w *write, state writeState) bool) bool {
+func (b *blockState) hasOpenWrite(id block.NodeID, predicate func(w *write, state writeState) bool) bool {
 	return slices.ContainsFunc(b.copies[id].open, func(w *write) bool { return predicate(w, w.states[id]) })
 }
 
@@ -190,7 +189,7 @@ func (o *oracle) mayHaveUnlistedWrite(b *blockState) bool {
 
 // isIntact is rule 1. A copy is certain to match a recorded checksum that is not older than the required version
 // if its node has neither missed a write nor suffered damage, or if it holds the newest version, and that is listed.
-func (o *oracle) isIntact(id membership.Node, b *blockState) bool {
+func (o *oracle) isIntact(id block.NodeID, b *blockState) bool {
 	state := &b.copies[id]
 	// The zeros of an empty node are no copy of a block whose last write its peer may not have on record.
 	if o.nodes[id].wasWiped && o.nodes[id.Peer()].hasLostTail && bytes.Equal(state.content, zeroContent) {
@@ -256,7 +255,7 @@ func (o *oracle) update(b *blockState) {
 
 // isKept reports whether id keeps the unflushed writes of b. A copy that may lack one is of no use once its node has
 // lost its metadata, or while it is unreadable and no log lists the write.
-func (o *oracle) isKept(id membership.Node, b *blockState) bool {
+func (o *oracle) isKept(id block.NodeID, b *blockState) bool {
 	isUseless := o.hasFailedRead(id, b, o.g.Now()) && o.mayHaveUnlistedWrite(b) || o.nodes[id].hasLostMetadata
 	return o.isIntact(id, b) && (!isUseless || !b.hasOpenWrite(id, mayBeMissing))
 }
@@ -284,7 +283,7 @@ func (b *blockState) markLost(now time.Duration) {
 
 // mayAccept is rule 2, for a block without an intact copy. It reports whether the copy of id may
 // stand as a listed node's torn write. That does not apply beside an unreadable copy.
-func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
+func (o *oracle) mayAccept(id block.NodeID, b *blockState) bool {
 	peer := id.Peer()
 	isPeerListed := !o.g.isExcluded(peer) && !o.nodes[peer].hasLostMetadata
 	if !o.g.isRunning(id) || isPeerListed && b.copies[peer].content == nil {
@@ -304,7 +303,7 @@ func (o *oracle) acceptDamage(b *blockState, d *damage) {
 }
 
 // mayBeBad reports whether the copy of b on id may be damaged, lack its checksum or an acknowledged write, or hold an unlisted one.
-func (o *oracle) mayBeBad(id membership.Node, b *blockState) bool {
+func (o *oracle) mayBeBad(id block.NodeID, b *blockState) bool {
 	return b.copies[id].damage != nil || o.hasLostChecksums(id, b.volume) || o.mayLackUnreadableWrite(id, b) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage && !o.nodes[id].hasOwnFiles(b.volume)
 	})
@@ -312,7 +311,7 @@ func (o *oracle) mayBeBad(id membership.Node, b *blockState) bool {
 
 // mayLackUnreadableWrite reports that id has lost its cache during a write of b that its copy lacks, and that its peer has failed to read b since.
 // The peer has lost its cache or its metadata too, so no log shows whether a guest has seen that write succeed.
-func (o *oracle) mayLackUnreadableWrite(id membership.Node, b *blockState) bool {
+func (o *oracle) mayLackUnreadableWrite(id block.NodeID, b *blockState) bool {
 	peer := id.Peer()
 	return b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		isUnknownToPeer := w.states[peer].mayBeTorn || w.states[peer].startedWithoutPower || o.nodes[peer].hasLostMetadata
@@ -320,14 +319,14 @@ func (o *oracle) mayLackUnreadableWrite(id membership.Node, b *blockState) bool 
 	})
 }
 
-func (o *oracle) hasFailedRead(id membership.Node, b *blockState, since time.Duration) bool {
+func (o *oracle) hasFailedRead(id block.NodeID, b *blockState, since time.Duration) bool {
 	failedAt := max(b.copies[id].readFailedAt, o.nodes[id].metadataReadFailedAt)
 	return failedAt > 0 && failedAt+diskTime > since
 }
 
 // mayFailRead is rule 3. A read of b on id that started at startedAt may fail if neither copy has been intact, or
 // if that node's copy may be bad, and the peer's was not available.
-func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.Duration) bool {
+func (o *oracle) mayFailRead(id block.NodeID, b *blockState, startedAt time.Duration) bool {
 	peer := id.Peer()
 	// A peer that has lost its metadata supplies only bytes, which need this node's checksum.
 	isPeerUnproven := o.hasLostMetadataOf(peer, b.volume) && o.hasUnreadableChecksums(id, b.volume, startedAt)
@@ -341,7 +340,7 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 
 // awaitsUnreadableCopy reports that a read of b on id has failed from startedAt on, that id has lost power with a write that may be torn, and that
 // its listed peer was without power at that write's start. The peer's log then looks as if one damaged file had lost the record of an acknowledged write.
-func (o *oracle) awaitsUnreadableCopy(id membership.Node, b *blockState, startedAt time.Duration) bool {
+func (o *oracle) awaitsUnreadableCopy(id block.NodeID, b *blockState, startedAt time.Duration) bool {
 	failedAt := b.copies[id].readFailedAt
 	return failedAt > 0 && failedAt+diskTime > startedAt && b.hasWriteWithoutPeer(id)
 }
@@ -353,21 +352,21 @@ func (o *oracle) awaitsBadSector(b *blockState) bool {
 }
 
 // hasWriteWithoutPeer reports that id may have torn one of its own writes, which started while its listed peer was without power.
-func (b *blockState) hasWriteWithoutPeer(id membership.Node) bool {
+func (b *blockState) hasWriteWithoutPeer(id block.NodeID) bool {
 	return b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		return state.mayBeTorn && w.states[id.Peer()].startedWithoutPower && w.process.Host.Node == id
 	})
 }
 
 // mayBeDamaged reports whether a fault excuses wrong content on the disk of id.
-func (o *oracle) mayBeDamaged(id membership.Node, volume string, index int64) bool {
+func (o *oracle) mayBeDamaged(id block.NodeID, volume string, index int64) bool {
 	return o != nil && slices.ContainsFunc(o.listBlocks(volume, index*block.Size, block.Size), func(b *blockState) bool {
 		return b.lostAt != 0 || b.copies[id].damage != nil || b.mayLackSource(id) || o.nodes[id].hasLostMetadata && b.hasOpenWrite(id, mayBeMissing)
 	})
 }
 
 // mayLackSource reports whether id has missed a write of which a resync may have found no readable copy.
-func (b *blockState) mayLackSource(id membership.Node) bool {
+func (b *blockState) mayLackSource(id block.NodeID) bool {
 	return b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		return state.mayBeMissing && (b.lostAt != 0 || b.copies[id.Peer()].readFailedAt > w.startedAt)
 	})

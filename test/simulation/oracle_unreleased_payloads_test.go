@@ -7,16 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
 // A sole node whose write-back fails readmits its peer, which takes over. Its log then holds payloads that the peer no longer lacks.
 
 // noteFailedWriteBack follows a failed change of the image of volume on id. A write-back releases all payloads of a volume, or none.
-func (o *oracle) noteFailedWriteBack(id membership.Node, volume string) {
+func (o *oracle) noteFailedWriteBack(id block.NodeID, volume string) {
 	for _, b := range o.blocks[volume] {
 		b.copies[id].mayHaveUnreleasedPayload = b.copies[id].mayHaveUnreleasedPayload || o.mayReplayPayload(id, b)
 	}
@@ -34,7 +33,7 @@ func (o *oracle) noteReleasedPayloads() {
 }
 
 // mayReplayOverPeerWrite reports that id may hold an unreleased payload of b, and has missed a write of its peer, which may equal the content of its image.
-func (b *blockState) mayReplayOverPeerWrite(id membership.Node) bool {
+func (b *blockState) mayReplayOverPeerWrite(id block.NodeID) bool {
 	return b.copies[id].mayHaveUnreleasedPayload && b.hasOpenWrite(id, func(w *write, state writeState) bool { return state.mayBeMissing && w.process.Host.Node != id })
 }
 

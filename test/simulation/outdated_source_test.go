@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -69,7 +69,7 @@ func TestCutLinkCausesNoFailover(t *testing.T) {
 		if c.DrawBool(0.5) {
 			c.Network.Cut()
 		} else {
-			c.Network.CutFrom(membership.Node(c.Random.IntN(2)))
+			c.Network.CutFrom(block.NodeID(c.Random.IntN(2)))
 		}
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		c.RunFor(10 * time.Second)
@@ -168,7 +168,7 @@ func TestAlternatingPowerLossRejoinsWithPartialResync(t *testing.T) {
 }
 
 func TestBothNodesLosePower(t *testing.T) {
-	runForEachRole(t, func(c *scenario, first membership.Node) {
+	runForEachRole(t, func(c *scenario, first block.NodeID) {
 		c.cutPower(nodeA)
 		c.cutPower(nodeB)
 		c.start(first)
@@ -178,7 +178,7 @@ func TestBothNodesLosePower(t *testing.T) {
 }
 
 func TestRestartedNodeCopiesFromPeerThatKeptPower(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.isIdle = true
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
 		c.cutPower(faultyNode)
@@ -188,7 +188,7 @@ func TestRestartedNodeCopiesFromPeerThatKeptPower(t *testing.T) {
 }
 
 func TestRestartedDaemonServesWithoutPeer(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.stopWitness()
 		c.crash(survivor.Peer())
 		if c.DrawBool(0.5) {
@@ -203,7 +203,7 @@ func TestRestartedDaemonServesWithoutPeer(t *testing.T) {
 
 // The disk of a cleanly stopped node looks like any backup of it.
 func TestRebootedNodeNeedsPeerAfterCleanStop(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.stopWitness()
 		c.crash(survivor.Peer())
 		c.stopAndWait(survivor)
@@ -216,7 +216,7 @@ func TestRebootedNodeNeedsPeerAfterCleanStop(t *testing.T) {
 }
 
 func TestSurvivorLosesPowerWhileDegraded(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		survivor := faultyNode.Peer()
 		c.crash(faultyNode)
 		c.awaitSoleServer(survivor, 5*time.Second)
@@ -233,7 +233,7 @@ func TestSurvivorLosesPowerWhileDegraded(t *testing.T) {
 }
 
 func TestExclusionMakesEarlierWritesDurable(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.isIdle = true
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
 		c.crash(faultyNode)
@@ -282,7 +282,7 @@ func TestRefusedDegradedWrites(t *testing.T) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
 		s.configure = func(options *pair.Options) { options.RequiresPeer = true }
 		c := startScenario(s)
-		survivor := membership.Node(c.Random.IntN(2))
+		survivor := block.NodeID(c.Random.IntN(2))
 		c.crash(survivor.Peer())
 		c.waitUntil(5*time.Second, "serving", func() bool { return c.isExcluded(survivor.Peer()) && c.getStatus(survivor).Serving })
 		err := c.writeBlocks(survivor, volumeNames[0], 0, 1)
@@ -342,7 +342,7 @@ func TestReadsPassHeldWrites(t *testing.T) {
 }
 
 func TestSwitchoverMovesNoData(t *testing.T) {
-	runForEachRole(t, func(c *scenario, caller membership.Node) {
+	runForEachRole(t, func(c *scenario, caller block.NodeID) {
 		requireNoError(c.executeSwitchover(caller))
 		c.awaitInSync()
 		resync := c.getStatus(c.secondary).Resync
@@ -366,7 +366,7 @@ func TestEmptiedWitnessIsRestoredByConnectedNodes(t *testing.T) {
 }
 
 func TestEmptiedWitnessIsNoPermission(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.crash(faultyNode)
 		c.Witness.Wipe()
 		c.RunFor(membership.PeerLeaseDuration)

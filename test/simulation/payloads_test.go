@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
-	"twindisk/internal/writelog"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/format4/writelog"
 	"twindisk/test/simulation/world"
 )
 

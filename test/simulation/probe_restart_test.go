@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/platform/store"
 )
 
 // startWithSlowNewestWrite returns an idle pair whose primary takes 7 s to read the block of its newest write, and the count of those reads.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/platform/store"
 )
 
 // A block is written and discarded during the probe's read, which returns the written content. Its checksum is the same before and after.

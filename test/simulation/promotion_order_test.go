@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 )
 
 // promoteExcludedNode forces the secondary after the primary has served alone and crashed. The secondary cannot reach the witness.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
+	"twindisk/internal/mirror/divergence"
 )
 
 // All log files of a sole node lose the record of a write, which held the block's only checksum. Damage to that block then equals a write.

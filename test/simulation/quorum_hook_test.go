@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/pair"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 )
 
 // suspendingHost is a pair.Host whose hook takes no time.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
 	"twindisk/test/simulation/world"
 )
 
@@ -16,25 +16,25 @@ import (
 // listProcessFaults returns the faults that destroy no synced data.
 func (r *checkedRun) listProcessFaults() []fault {
 	var witnessBackups []membership.Snapshot
-	backUpWitness := func(membership.Node) { witnessBackups = append(witnessBackups, r.Witness.GetSnapshot()) }
+	backUpWitness := func(block.NodeID) { witnessBackups = append(witnessBackups, r.Witness.GetSnapshot()) }
 	backUpWitness(nodeA)
 	return []fault{
 		r.crash, r.crashAndRestart, r.cutPower, r.stop, r.pause, r.switchOver, r.changeExtraVolume, r.isolate,
 		r.failBothNodes, r.failDisk, r.failManyRequests, r.restartAll, backUpWitness,
-		func(membership.Node) { r.Network.Cut() },
+		func(block.NodeID) { r.Network.Cut() },
 		r.Network.CutFrom,
-		func(membership.Node) { r.Network.ResetRandomConnection() },
-		func(membership.Node) { r.Network.BitFlipRate = 0.02 },
-		func(membership.Node) { r.Witness.SetDown(true) },
-		func(id membership.Node) { r.Witness.SetReachable(id, false) },
-		func(membership.Node) {
+		func(block.NodeID) { r.Network.ResetRandomConnection() },
+		func(block.NodeID) { r.Network.BitFlipRate = 0.02 },
+		func(block.NodeID) { r.Witness.SetDown(true) },
+		func(id block.NodeID) { r.Witness.SetReachable(id, false) },
+		func(block.NodeID) {
 			r.Witness.Faults = world.WitnessFaults{LostRequestRate: 0.1, LostReplyRate: 0.1, LateCommitRate: 0.3}
 		},
-		func(membership.Node) { r.Witness.Restart() },
-		func(membership.Node) { r.Witness.Wipe() },
-		func(membership.Node) { r.Witness.Restore(drawElement(r.simulation, witnessBackups)) },
-		func(membership.Node) { r.isIdle = !r.isIdle },
-		func(id membership.Node) {
+		func(block.NodeID) { r.Witness.Restart() },
+		func(block.NodeID) { r.Witness.Wipe() },
+		func(block.NodeID) { r.Witness.Restore(drawElement(r.simulation, witnessBackups)) },
+		func(block.NodeID) { r.isIdle = !r.isIdle },
+		func(id block.NodeID) {
 			if !r.hasExchangedImages[id] {
 				r.takeBackup(id)
 			}
@@ -51,7 +51,7 @@ func (r *checkedRun) listStorageFaults() []fault {
 }
 
 // healAll ends the faults of the network, the witness and the disks. Damage stays.
-func (r *checkedRun) healAll(id membership.Node) {
+func (r *checkedRun) healAll(id block.NodeID) {
 	r.heal(id)
 	for _, host := range r.Hosts {
 		host.Disk.RedirectWrite = nil
@@ -59,7 +59,7 @@ func (r *checkedRun) healAll(id membership.Node) {
 }
 
 // restartAll gives the next faults a pair that is catching up or in sync.
-func (r *checkedRun) restartAll(id membership.Node) {
+func (r *checkedRun) restartAll(id block.NodeID) {
 	r.healAll(id)
 	r.correctImages(id)
 	r.restart(id)
@@ -67,7 +67,7 @@ func (r *checkedRun) restartAll(id membership.Node) {
 }
 
 // failBothNodes ends both processes at about the same time, each in its own way.
-func (r *checkedRun) failBothNodes(id membership.Node) {
+func (r *checkedRun) failBothNodes(id block.NodeID) {
 	endings := []fault{r.crash, r.cutPower}
 	r.inject(drawElement(r.simulation, endings), id)
 	r.RunFor(time.Duration(r.Random.Int64N(int64(time.Millisecond))))
@@ -75,7 +75,7 @@ func (r *checkedRun) failBothNodes(id membership.Node) {
 }
 
 // failDisk makes a disk hang, slow down, fill up, or fail writes or syncs.
-func (r *checkedRun) failDisk(id membership.Node) {
+func (r *checkedRun) failDisk(id block.NodeID) {
 	disk := r.Hosts[id].Disk
 	switch r.Random.IntN(5) {
 	case 0:
@@ -93,7 +93,7 @@ func (r *checkedRun) failDisk(id membership.Node) {
 }
 
 // failManyRequests sometimes gives a failing disk, or two, a guest that repeats its requests many times.
-func (r *checkedRun) failManyRequests(id membership.Node) {
+func (r *checkedRun) failManyRequests(id block.NodeID) {
 	r.failDisk(id)
 	if r.DrawBool(0.5) {
 		r.Hosts[id.Peer()].Disk.Faults = r.Hosts[id].Disk.Faults
@@ -131,7 +131,7 @@ func (r *checkedRun) repeatWrite(b *blockState, count int, timeout time.Duration
 }
 
 // cutRackPower cuts the power of both nodes. Blocks may be damaged or unreadable at their return, after which id may fail again.
-func (r *checkedRun) cutRackPower(id membership.Node) {
+func (r *checkedRun) cutRackPower(id block.NodeID) {
 	if r.DrawBool(0.7) {
 		r.restartAll(id)
 		r.runUntilInSync(15 * time.Second)
@@ -159,7 +159,7 @@ func (r *checkedRun) cutRackPower(id membership.Node) {
 }
 
 // restoreSoleMetadata lets id serve alone, and then restores its metadata and empties the witness.
-func (r *checkedRun) restoreSoleMetadata(id membership.Node) {
+func (r *checkedRun) restoreSoleMetadata(id block.NodeID) {
 	if r.hasExchangedImages[id] || r.oracle.nodes[id].hasLostMetadata {
 		return
 	}
@@ -173,11 +173,11 @@ func (r *checkedRun) restoreSoleMetadata(id membership.Node) {
 }
 
 // restoreBothStores returns both nodes, or only their metadata, to earlier states.
-func (r *checkedRun) restoreBothStores(id membership.Node) {
+func (r *checkedRun) restoreBothStores(id block.NodeID) {
 	r.endProcess(id)
 	r.endProcess(id.Peer())
 	for _, holder := range bothNodes {
-		restore := drawElement(r.simulation, []func(membership.Node, backup){r.restoreMetadata, r.restoreStore})
+		restore := drawElement(r.simulation, []func(block.NodeID, backup){r.restoreMetadata, r.restoreStore})
 		if b := drawElement(r.simulation, r.backups[holder]); r.canLoseMetadata(holder, b.time) {
 			restore(holder, b)
 		}
@@ -186,14 +186,14 @@ func (r *checkedRun) restoreBothStores(id membership.Node) {
 
 // canLoseMetadata reports whether a node would still know the volumes once the metadata of id is that of backupTime,
 // or gone for 0. A node without metadata cannot tell exchanged images apart.
-func (r *checkedRun) canLoseMetadata(id membership.Node, backupTime time.Duration) bool {
+func (r *checkedRun) canLoseMetadata(id block.NodeID, backupTime time.Duration) bool {
 	peer := &r.oracle.nodes[id.Peer()]
 	hasPeerBackup := peer.rolledBackTo > 0 && !peer.wouldLoseFile(slices.Collect(maps.Keys(peer.damagedFiles))...)
 	return !r.hasExchangedImages[id] && (backupTime > 0 || !peer.hasLostMetadata || hasPeerBackup)
 }
 
 // damageStopped ends the process of id, and runs damage.
-func (r *checkedRun) damageStopped(id membership.Node, damage func()) {
+func (r *checkedRun) damageStopped(id block.NodeID, damage func()) {
 	r.endProcess(id)
 	if r.DrawBool(0.2) {
 		r.endProcess(id.Peer())
@@ -203,7 +203,7 @@ func (r *checkedRun) damageStopped(id membership.Node, damage func()) {
 	}
 }
 
-func (r *checkedRun) damageRandomBlocks(id membership.Node) {
+func (r *checkedRun) damageRandomBlocks(id block.NodeID) {
 	if r.DrawBool(0.5) {
 		r.damageBlocks(id)
 	} else {
@@ -212,21 +212,21 @@ func (r *checkedRun) damageRandomBlocks(id membership.Node) {
 }
 
 // damageBlocks damages a few blocks on id, and sometimes the same blocks on its peer.
-func (r *checkedRun) damageBlocks(id membership.Node) {
+func (r *checkedRun) damageBlocks(id block.NodeID) {
 	for range 1 + r.Random.IntN(3) {
 		b := drawElement(r.simulation, r.oracle.blocks[drawElement(r.simulation, volumeNames)])
 		if r.DrawBool(0.7) {
 			r.readOnlyBlocks = append(r.readOnlyBlocks, b) // Otherwise a guest would soon replace most damage.
 		}
-		for _, holder := range []membership.Node{id, id.Peer()} {
+		for _, holder := range []block.NodeID{id, id.Peer()} {
 			if r.Hosts[holder].Disk.GetSize(r.getPath(holder, b.volume)) == wideVolumeSize && (holder == id || r.DrawBool(0.15)) {
-				drawElement(r.simulation, []func(membership.Node, *blockState){r.flipBit, r.flipBit, r.markUnreadable})(holder, b)
+				drawElement(r.simulation, []func(block.NodeID, *blockState){r.flipBit, r.flipBit, r.markUnreadable})(holder, b)
 			}
 		}
 	}
 }
 
-func (r *checkedRun) failRandomReads(id membership.Node) {
+func (r *checkedRun) failRandomReads(id block.NodeID) {
 	pathSuffix, rate := drawElement(r.simulation, []string{".img", ".img", ""}), drawElement(r.simulation, []float64{0.1, 1})
 	limit := drawElement(r.simulation, []time.Duration{3 * time.Second, 30 * time.Second})
 	r.failReads(id, pathSuffix, rate, time.Duration(r.Random.Int64N(int64(limit))))
@@ -235,11 +235,11 @@ func (r *checkedRun) failRandomReads(id membership.Node) {
 	}
 }
 
-func (r *checkedRun) redirectRandomWrites(id membership.Node) {
+func (r *checkedRun) redirectRandomWrites(id block.NodeID) {
 	r.redirectWrites(id, 1+r.Random.IntN(4), r.DrawBool(0.4))
 }
 
-func (r *checkedRun) replaceRandomImage(id membership.Node) {
+func (r *checkedRun) replaceRandomImage(id block.NodeID) {
 	r.damageStopped(id, func() {
 		volume, choice := drawElement(r.simulation, volumeNames), r.Random.IntN(6)
 		switch {
@@ -256,7 +256,7 @@ func (r *checkedRun) replaceRandomImage(id membership.Node) {
 	})
 }
 
-func (r *checkedRun) replaceRandomStore(id membership.Node) {
+func (r *checkedRun) replaceRandomStore(id block.NodeID) {
 	r.damageStopped(id, func() {
 		b := drawElement(r.simulation, r.backups[id])
 		switch choice := r.Random.IntN(5); {
@@ -271,7 +271,7 @@ func (r *checkedRun) replaceRandomStore(id membership.Node) {
 	})
 }
 
-func (r *checkedRun) damageRandomFile(id membership.Node) {
+func (r *checkedRun) damageRandomFile(id block.NodeID) {
 	kind := drawElement(r.simulation, fileDamages)
 	damage := func() {
 		existing := r.listMetadataPaths(id)
@@ -308,7 +308,7 @@ func (r *checkedRun) drawExchangePartner(existing []string, path string) string 
 	return drawElement(r.simulation, candidates)
 }
 
-func (r *checkedRun) exchangeImagesAndRestart(id membership.Node) {
+func (r *checkedRun) exchangeImagesAndRestart(id block.NodeID) {
 	r.damageStopped(id, func() {
 		// A node without metadata or without an image cannot know which is which.
 		hasImages := !slices.ContainsFunc(volumeNames, func(name string) bool { return r.Hosts[id].Disk.GetSize(getImagePath(name)) < wideVolumeSize })
@@ -319,7 +319,7 @@ func (r *checkedRun) exchangeImagesAndRestart(id membership.Node) {
 }
 
 // runRandomClone starts a clone beside a node that keeps its access to the witness.
-func (r *checkedRun) runRandomClone(id membership.Node) {
+func (r *checkedRun) runRandomClone(id block.NodeID) {
 	r.healAll(id)
 	r.restart(id)
 	if r.DrawBool(0.7) {
@@ -330,7 +330,7 @@ func (r *checkedRun) runRandomClone(id membership.Node) {
 	if status := r.getStatus(id); r.isInSync() || status.Serving && r.answerCount > answerCount {
 		r.runClone(id, func() {
 			r.runRandomDelay()
-			drawElement(r.simulation, []fault{r.crashAndRestart, r.restart, func(id membership.Node) { r.crash(id.Peer()) }})(id)
+			drawElement(r.simulation, []fault{r.crashAndRestart, r.restart, func(id block.NodeID) { r.crash(id.Peer()) }})(id)
 			r.RunFor(time.Duration(r.Random.Int64N(int64(15 * time.Second))))
 		})
 	}

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/checksum"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/checksum"
 	"twindisk/test/simulation/world"
 )
 
@@ -20,7 +20,7 @@ const (
 
 var minStorageFaultCount = flag.Int("min-storage-faults", 0, "the least number of storage faults in a run of TestRandomFaults")
 
-type fault = func(id membership.Node)
+type fault = func(id block.NodeID)
 
 func TestRandomFaults(t *testing.T) { forEachSeed(t, 400, runRandomFaults) }
 
@@ -28,7 +28,7 @@ func TestRandomFaults(t *testing.T) { forEachSeed(t, 400, runRandomFaults) }
 func TestRandomWitnessLosses(t *testing.T) {
 	forEachSeed(t, 100, func(s *simulation) {
 		r := startCheckedRun(s)
-		wipe := func(id membership.Node) {
+		wipe := func(id block.NodeID) {
 			if r.Witness.GetSnapshot().Record.Term > 0 {
 				r.backUpWitness(id)
 			}
@@ -37,8 +37,8 @@ func TestRandomWitnessLosses(t *testing.T) {
 		r.Witness.Faults = world.WitnessFaults{LostReplyRate: 0.3, LateCommitRate: 0.4}
 		r.runSteps(r.drawSteps([]fault{
 			wipe, wipe, r.restoreWitness, r.restoreWitness, r.switchOver, r.cutPower, r.stop, r.restart, r.restart,
-			func(membership.Node) { r.Network.Cut() },
-			func(membership.Node) { r.Network.Heal() },
+			func(block.NodeID) { r.Network.Cut() },
+			func(block.NodeID) { r.Network.Heal() },
 		}))
 	})
 }

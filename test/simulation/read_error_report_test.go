@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 func TestDamageBesideUnreadableCopyIsReported(t *testing.T) {
-	runForEachRole(t, func(c *scenario, damagedNode membership.Node) {
+	runForEachRole(t, func(c *scenario, damagedNode block.NodeID) {
 		c.writeColdVolume()
 		c.Hosts[damagedNode].Disk.DamageBlock(coldPath, faultyBlock)
 		failReadsOfFaultyBlock(c.Hosts[damagedNode.Peer()].Disk)
@@ -23,7 +23,7 @@ func TestDamageBesideUnreadableCopyIsReported(t *testing.T) {
 
 // The stored reports merge, so their number stays the same.
 func TestEachBadSectorRaisesCounters(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.writeColdVolume()
 		for _, index := range []int64{faultyBlock, faultyBlock + 1, faultyBlock} {
 			before := c.getStatus(faultyNode).Counters

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 )
 
 // Writes fail on a sole node's full disk between the last comparison of a resync and the readmission. One leaves a payload, and a later one reaches only the peer.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 )
 
 // The witness exposes the former sole node. Its peer's backup lacks every write of the degraded period, and must not pass for current.

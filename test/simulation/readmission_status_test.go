@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
+	"twindisk/internal/control/admin"
 )
 
 func TestSecondaryThatReportsInSyncTakesOverAfterCrash(t *testing.T) {

@@ -5,8 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // Most limits of the design concern damage to blocks with recent writes, which TestRandomFaults rarely combines with an outage of both nodes.
@@ -32,7 +31,7 @@ func runOutageWithDamage(s *simulation) {
 	}
 	for range 1 + s.Random.IntN(3) {
 		b := drawElement(s, r.oracle.blocks[drawElement(s, volumeNames)])
-		drawElement(s, []func(membership.Node, *blockState){r.flipBit, r.markUnreadable})(drawElement(s, bothNodes), b)
+		drawElement(s, []func(block.NodeID, *blockState){r.flipBit, r.markUnreadable})(drawElement(s, bothNodes), b)
 	}
 	if s.DrawBool(0.5) {
 		r.inject(r.restart, drawElement(s, bothNodes))
@@ -45,7 +44,7 @@ func runOutageWithDamage(s *simulation) {
 }
 
 // promoteAndRead serves every block from id alone, by `promote --force` if that is necessary, and then lets its peer rejoin.
-func (r *checkedRun) promoteAndRead(id membership.Node) {
+func (r *checkedRun) promoteAndRead(id block.NodeID) {
 	r.healAll(id)
 	r.stopAndWait(id.Peer())
 	r.restart(id)
@@ -59,7 +58,7 @@ func (r *checkedRun) promoteAndRead(id membership.Node) {
 }
 
 // damageRandomLog damages the first file of one log of the stopped node id.
-func (r *checkedRun) damageRandomLog(id membership.Node) {
+func (r *checkedRun) damageRandomLog(id block.NodeID) {
 	paths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !isLog(path) })
 	r.damageFiles(id, drawElement(r.simulation, []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFile, staleFile}), drawElement(r.simulation, paths))
 }

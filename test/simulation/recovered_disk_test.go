@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // The disk hangs during a probe's read of one block, fails it, and recovers. That block is the only good copy.
@@ -20,7 +20,7 @@ func TestBlockIsReadAgainAfterOneSlowFailure(t *testing.T) {
 				c.writeColdVolume()
 				requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
 				c.RunFor(settleDuration)
-				id := map[bool]membership.Node{true: c.primary, false: c.secondary}[isPrimary]
+				id := map[bool]block.NodeID{true: c.primary, false: c.secondary}[isPrimary]
 				disk, isReading := c.Hosts[id].Disk, false
 				disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
 					if isReading || !coversFaultyBlock(path, op, store.Read) {

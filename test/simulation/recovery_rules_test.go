@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -41,12 +40,12 @@ func (c *scenario) writeWithoutSecondary() {
 	c.RunFor(writeBackTime)
 }
 
-func (c *scenario) delayDisk(id membership.Node, delay time.Duration) {
+func (c *scenario) delayDisk(id block.NodeID, delay time.Duration) {
 	c.Hosts[id].Disk.Faults.ExtraDelay = world.Delay{Min: delay / 2, Max: delay}
 }
 
 func TestWriteFollowsSyncOfEarlierFlushOnBothNodes(t *testing.T) {
-	runForEachRole(t, func(c *scenario, slowNode membership.Node) {
+	runForEachRole(t, func(c *scenario, slowNode block.NodeID) {
 		c.createColdVolume()
 		epochs, writeCount := []uint64{1, 2, 3, 4, 5, 6}, 0
 		c.delayDisk(slowNode, 20*time.Millisecond)
@@ -100,7 +99,7 @@ func TestCorruptedPayloadIsNeverWritten(t *testing.T) {
 
 // A checkpoint that passed the write would make it required, so the copy that it never reached would be reported as damaged.
 func TestCheckpointWaitsForWriteInFlight(t *testing.T) {
-	runForEachRole(t, func(c *scenario, slowNode membership.Node) {
+	runForEachRole(t, func(c *scenario, slowNode block.NodeID) {
 		c.holdWriteDuringCheckpoint(slowNode)
 		c.cutPowerOfBoth()
 		c.requireRecovery(divergence.Unverified) // The power loss may tear both copies.
@@ -119,7 +118,7 @@ func TestWriteInFlightDuringCheckpointIsNotRequired(t *testing.T) {
 }
 
 // holdWriteDuringCheckpoint keeps a write to block 0 of coldVolume from slowNode's image until a checkpoint is overdue.
-func (c *scenario) holdWriteDuringCheckpoint(slowNode membership.Node) {
+func (c *scenario) holdWriteDuringCheckpoint(slowNode block.NodeID) {
 	c.createColdVolume()
 	// This write makes a checkpoint due. It is durable, so that the power loss cannot tear it.
 	requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpWrite, Offset: block.Size, Length: block.Size, FUA: true}))
@@ -197,7 +196,7 @@ func TestResyncWithoutPermissionToServeKeepsItsProgress(t *testing.T) {
 }
 
 func TestNodeWithBlankImageServesNoBlockWithoutItsPeer(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.createColdVolume()
 		for index := range int64(8) {
 			requireNoError(c.writeBlocks(c.primary, coldVolume, index, 1))
@@ -232,7 +231,7 @@ func TestRolledBackSoleNodeIsNoSourceForItsPeer(t *testing.T) {
 
 // The promoted node lacks writes that a checkpoint had covered, so no block set of its peer lists them.
 func TestDivergedNodeReportsWritesThatPromotedBackupLacks(t *testing.T) {
-	runForEachRole(t, func(c *scenario, forced membership.Node) {
+	runForEachRole(t, func(c *scenario, forced block.NodeID) {
 		c.createColdVolume()
 		c.takeSnapshot(forced)
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
@@ -287,7 +286,7 @@ func TestCrashAfterRepairKeepsItsReport(t *testing.T) {
 }
 
 func TestAdoptedVolumeIsNotComparedAgainAfterCrash(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.isIdle = true
 		for _, host := range c.Hosts {
 			host.Disk.SetBlock(coldPath, coldBlockCount-1, []byte{1})

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
 )
 
 // startRefusingScenario returns an idle pair that holds, and then refuses, the writes without a peer.

@@ -4,18 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // loseUnflushedWriteOnBothNodes returns once the pair is in sync, while the peer of rejected cannot read the block.
-func (c *scenario) loseUnflushedWriteOnBothNodes(rejected membership.Node) {
+func (c *scenario) loseUnflushedWriteOnBothNodes(rejected block.NodeID) {
 	c.createColdVolume()
 	requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
 	c.RunFor(settleDuration)
 	oldContent := c.Hosts[rejected].Disk.GetCurrentBlock(coldPath, faultyBlock)
 	requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
 	c.RunFor(commitTime)
-	nodes := []membership.Node{rejected, rejected.Peer()}
+	nodes := []block.NodeID{rejected, rejected.Peer()}
 	c.cutPowerOfBoth()
 	// noteLostCache does not cover coldVolume. The flushed write stays required.
 	writes := c.histories[coldVolume][faultyBlock*sectorsPerBlock]
@@ -35,7 +35,7 @@ func (c *scenario) loseUnflushedWriteOnBothNodes(rejected membership.Node) {
 func TestFlushedVersionStandsIfNoNodeHasUnflushedWrite(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"survivor keeps running": false, "survivor restarts": true} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, rejected membership.Node) {
+			runForEachRole(t, func(c *scenario, rejected block.NodeID) {
 				c.loseUnflushedWriteOnBothNodes(rejected)
 				c.crash(rejected.Peer())
 				c.awaitSoleRole(rejected, recoveryTimeout)

@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // A resync copies a write that a power loss has undone on one node, and a second power loss precedes the end of that copy.
@@ -16,7 +15,7 @@ import (
 func TestCheckpointAwaitsRepairInFlight(t *testing.T) {
 	for name, flushes := range map[string]bool{"flush": true, "periodic checkpoint": false} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, id membership.Node) {
+			runForEachRole(t, func(c *scenario, id block.NodeID) {
 				c.writeColdVolume()
 				disk := c.Hosts[id].Disk
 				oldContent := slices.Clone(disk.GetCurrentBlock(coldPath, faultyBlock))

@@ -7,10 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -41,7 +40,7 @@ func dropWritesToFaultyBlock(disk *world.Disk) {
 }
 
 // hasUnrepairedReport reports that reports name node for faultyBlock, with cause.
-func hasUnrepairedReport(reports []divergence.Report, node membership.Node, cause divergence.Cause) bool {
+func hasUnrepairedReport(reports []divergence.Report, node block.NodeID, cause divergence.Cause) bool {
 	return slices.ContainsFunc(reports, func(report divergence.Report) bool {
 		isOnNode := report.DamagedNode != nil && *report.DamagedNode == node
 		return report.Volume == coldVolume && report.FirstBlock == faultyBlock && report.BlockCount == 1 && report.Cause == cause && isOnNode && !report.Repaired
@@ -82,7 +81,7 @@ func TestUnsuccessfulRepairStaysUnrepaired(t *testing.T) {
 		"unreadable after the write": {divergence.ReadError, failReadsOfFaultyBlock},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+			runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 				c.writeColdVolume()
 				disk := c.Hosts[faultyNode].Disk
 				test.inject(disk)
@@ -104,7 +103,7 @@ func TestUnsuccessfulRepairStaysUnrepaired(t *testing.T) {
 }
 
 func TestTruncationStaysUnrepairedWhileDiskIsFull(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.writeColdVolume()
 		disk := c.Hosts[faultyNode].Disk
 		disk.TruncateFile(coldPath, (faultyBlock-1)*block.Size)
@@ -126,7 +125,7 @@ func TestTruncationStaysUnrepairedWhileDiskIsFull(t *testing.T) {
 }
 
 func TestRepeatedRepairKeepsOverwrittenBytesOnce(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.writeColdVolume()
 		c.Hosts[faultyNode].Disk.DamageBlock(coldPath, faultyBlock)
 		dropWritesToFaultyBlock(c.Hosts[faultyNode].Disk)

@@ -7,8 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // A few unflushed writes repeat the contents of one block. One node or both lose power, and one then serves beside or without its peer's read errors.
@@ -54,7 +53,7 @@ func TestSurvivorOfOutageWaitsForUnreadableCopy(t *testing.T) {
 	} {
 		for _, isReadmittedFirst := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s,readmitted=%t", name, isReadmittedFirst), func(t *testing.T) {
-				runForEachRole(t, func(c *scenario, id membership.Node) {
+				runForEachRole(t, func(c *scenario, id block.NodeID) {
 					c.writeColdVolume()
 					disk, peerDisk := c.Hosts[id].Disk, c.Hosts[id.Peer()].Disk
 					contents := [][]byte{disk.GetCurrentBlock(coldPath, faultyBlock)}

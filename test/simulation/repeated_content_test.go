@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // maxRepeatDistance is how many of a sector's latest writes a write may repeat.

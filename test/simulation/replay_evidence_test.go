@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/metadata"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 

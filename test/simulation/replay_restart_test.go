@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
+	"twindisk/internal/mirror/divergence"
 )
 
 // The first process stores the defect that the lost state files cause, and ends before the witness confirms the group log.

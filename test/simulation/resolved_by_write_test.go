@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/pair"
+	"twindisk/internal/control/pair"
 )
 
 // A write, and no comparison, ends the last marked block. A replay must not reopen the regions, or damage would pass for an unlisted write.

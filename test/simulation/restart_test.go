@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 	"twindisk/test/simulation/world"
 )
 
@@ -15,18 +15,18 @@ import (
 const takeoverLimit = 3500 * time.Millisecond
 
 // slowDownDisk makes a stop, a start and the start of a session each outlast the takeover timeout.
-func (c *scenario) slowDownDisk(id membership.Node) {
+func (c *scenario) slowDownDisk(id block.NodeID) {
 	c.isIdle = true
 	c.RunFor(time.Second)
 	c.Hosts[id].Disk.Faults.ExtraDelay = world.Delay{Min: 400 * time.Millisecond, Max: 500 * time.Millisecond}
 }
 
-func (c *scenario) stopCleanly(id membership.Node) {
+func (c *scenario) stopCleanly(id block.NodeID) {
 	c.stop(id)
 	c.waitUntil(time.Minute, "stopped", func() bool { return !c.isRunning(id) })
 }
 
-func (c *scenario) requireRestartKeepsPrimary(stop func(membership.Node)) {
+func (c *scenario) requireRestartKeepsPrimary(stop func(block.NodeID)) {
 	promotionTerm, stoppedAt := c.record.PromotionTerm, c.Now()
 	stop(c.primary)
 	c.start(c.primary)
@@ -38,13 +38,13 @@ func (c *scenario) requireRestartKeepsPrimary(stop func(membership.Node)) {
 }
 
 func TestSlowRestartOfPrimaryCausesNoFailover(t *testing.T) {
-	for name, slowNodes := range map[string]func(c *scenario) []membership.Node{
-		"own disk":   func(c *scenario) []membership.Node { return []membership.Node{c.primary} },
-		"both disks": func(c *scenario) []membership.Node { return []membership.Node{c.primary, c.secondary} },
+	for name, slowNodes := range map[string]func(c *scenario) []block.NodeID{
+		"own disk":   func(c *scenario) []block.NodeID { return []block.NodeID{c.primary} },
+		"both disks": func(c *scenario) []block.NodeID { return []block.NodeID{c.primary, c.secondary} },
 	} {
-		for signal, getStop := range map[string]func(c *scenario) func(membership.Node){
-			"stop":  func(c *scenario) func(membership.Node) { return c.stopCleanly },
-			"crash": func(c *scenario) func(membership.Node) { return c.crash },
+		for signal, getStop := range map[string]func(c *scenario) func(block.NodeID){
+			"stop":  func(c *scenario) func(block.NodeID) { return c.stopCleanly },
+			"crash": func(c *scenario) func(block.NodeID) { return c.crash },
 		} {
 			t.Run(name+","+signal, func(t *testing.T) {
 				runScenario(t, func(c *scenario) {

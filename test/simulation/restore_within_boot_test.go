@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
 )
 
 // The backup has the pending exclusion, and so the node's latest checkpoint number and its highest term.
 // The volumes' metadata is lost, so only the run directory shows that the node has learned the outcome.
 func TestRunDirectoryExposesBackupFromPendingExclusion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.createColdVolume()
 		c.crash(survivor.Peer())
 		require(c.RunUntil(5*time.Second, func() bool { return c.record.Degraded }), "node %s has not excluded its peer", survivor)

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 )
 
 // No checkpoint follows the backups, so only the log's tail on the node that keeps running exposes them.

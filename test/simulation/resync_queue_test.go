@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 )
 
 // A guest's write waits for the copies that the peer's disk has queued. A scan has up to 64 chunks in flight, and the node 16 further copies.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/rangeset"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 

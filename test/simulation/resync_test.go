@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // bulkRangeCount is the number of scattered blocks that a long resync copies.
@@ -100,7 +99,7 @@ func TestPowerLossDuringResize(t *testing.T) {
 		n, isAcknowledged := c.nodes[c.primary], false
 		n.run(func(t *task.Task) error { return n.pair.ResizeVolume(t, "grown", newSize, admin.Operation{}) }, func(err error) { isAcknowledged = err == nil })
 		c.RunUntil(time.Duration(c.Random.Int64N(int64(40*time.Millisecond))), func() bool { return isAcknowledged })
-		c.cutPower(membership.Node(c.Random.IntN(2)))
+		c.cutPower(block.NodeID(c.Random.IntN(2)))
 		if c.DrawBool(0.5) {
 			c.RunFor(4 * time.Second)
 		}
@@ -118,7 +117,7 @@ func TestPowerLossDuringResize(t *testing.T) {
 var unlistedWriteCauses = []divergence.Cause{divergence.Unverified, divergence.ChecksumMismatch, divergence.NoGoodCopy, divergence.AcceptedLoss}
 
 // requireDivergedUntilDiscard checks that id reports its own writes, and keeps block 0 until the operator discards it.
-func (c *scenario) requireDivergedUntilDiscard(id membership.Node, otherCauses ...divergence.Cause) {
+func (c *scenario) requireDivergedUntilDiscard(id block.NodeID, otherCauses ...divergence.Cause) {
 	own := c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)
 	c.heal(id)
 	c.start(id)
@@ -136,7 +135,7 @@ func (c *scenario) requireDivergedUntilDiscard(id membership.Node, otherCauses .
 }
 
 func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
-	runForEachRole(t, func(c *scenario, forced membership.Node) {
+	runForEachRole(t, func(c *scenario, forced block.NodeID) {
 		c.crash(forced)
 		c.awaitSoleServer(forced.Peer(), 5*time.Second)
 		requireNoError(c.writeBlocks(forced.Peer(), volumeNames[0], 0, 1))
@@ -174,7 +173,7 @@ func TestDivergedNodeReportsAfterCrash(t *testing.T) {
 
 // The returning peer remembers a later checkpoint of the promoted disk.
 func TestForcedOldDiskKeepsServing(t *testing.T) {
-	runForEachRole(t, func(c *scenario, forced membership.Node) {
+	runForEachRole(t, func(c *scenario, forced block.NodeID) {
 		c.takeSnapshot(forced)
 		c.stopWitness()
 		c.RunFor(10 * time.Second)
@@ -196,10 +195,10 @@ func (c *scenario) forceBothPromotions() {
 	c.Network.Cut()
 	c.RunFor(17 * time.Second) // The held requests fail.
 	c.isIdle = true
-	for _, id := range []membership.Node{nodeA, nodeB} {
+	for _, id := range []block.NodeID{nodeA, nodeB} {
 		c.hasBadDisk[id] = true // No disk is expected to hold the other side's writes.
 	}
-	for _, id := range []membership.Node{nodeA, nodeB} {
+	for _, id := range []block.NodeID{nodeA, nodeB} {
 		c.forcePromotion(id)
 		c.RunFor(time.Second)
 		requireNoError(c.writeBlocks(id, volumeNames[0], 0, 1))
@@ -240,7 +239,7 @@ func TestTwoForcedPromotionsAreResolvedWithoutWitness(t *testing.T) {
 func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.forceBothPromotions()
-		for _, id := range []membership.Node{nodeA, nodeB} {
+		for _, id := range []block.NodeID{nodeA, nodeB} {
 			c.crash(id)
 			c.start(id)
 		}

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // startUnfinishedResync starts both nodes, and waits until the primary exports coldVolume. The secondary's slow reads delay the end of the resync.

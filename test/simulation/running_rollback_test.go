@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 // rewriteHotBlocks keeps filling the newest writes with the same few blocks.
@@ -23,15 +22,15 @@ func (c *scenario) rewriteHotBlocks(duration time.Duration) {
 
 func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 	const lostCount, laterIndex = 40, 1000
-	restartAndCheck := func(c *scenario, id membership.Node) {
+	restartAndCheck := func(c *scenario, id block.NodeID) {
 		c.stopAndWait(id)
 		c.start(id)
 		c.awaitInSync()
 		c.awaitCheckedImages(id)
 	}
-	for name, proceed := range map[string]func(c *scenario, id membership.Node){
-		"idle": func(c *scenario, _ membership.Node) { c.RunFor(90 * time.Second) },
-		"later writes": func(c *scenario, _ membership.Node) {
+	for name, proceed := range map[string]func(c *scenario, id block.NodeID){
+		"idle": func(c *scenario, _ block.NodeID) { c.RunFor(90 * time.Second) },
+		"later writes": func(c *scenario, _ block.NodeID) {
 			for index := range int64(180) {
 				requireNoError(c.writeBlocks(c.primary, spreadVolume, laterIndex+index, 1))
 				c.RunFor(time.Duration(index/100) * time.Second)
@@ -39,8 +38,8 @@ func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 			c.RunFor(10 * time.Second)
 		},
 		"clean restart":    restartAndCheck,
-		"rewritten blocks": func(c *scenario, _ membership.Node) { c.rewriteHotBlocks(90 * time.Second) },
-		"rewritten blocks and a clean restart": func(c *scenario, id membership.Node) {
+		"rewritten blocks": func(c *scenario, _ block.NodeID) { c.rewriteHotBlocks(90 * time.Second) },
+		"rewritten blocks and a clean restart": func(c *scenario, id block.NodeID) {
 			c.rewriteHotBlocks(5 * time.Second)
 			restartAndCheck(c, id)
 		},

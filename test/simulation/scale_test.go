@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 

@@ -5,11 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/checksum"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/checksum"
 )
 
 // startUnchecked submits request to the primary without a record in the history, which is kept by sector.
@@ -35,7 +34,7 @@ func (c *scenario) startUnchecked(volume string, request *block.Request, done fu
 
 func TestCrashAfterLargeTrimLeavesLittleToCompare(t *testing.T) {
 	const size, requestSize, maxComparedBytes = 16 << 30, 128 << 20, 512 << 20
-	runForEachRole(t, func(c *scenario, id membership.Node) {
+	runForEachRole(t, func(c *scenario, id block.NodeID) {
 		c.createVolume("trimmed", size)
 		pendingCount := 0
 		for offset := int64(0); offset < size; offset += requestSize {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/store"
+	"twindisk/internal/platform/store"
 )
 
 func TestScatteredBlocksOfAResyncShareTheirLogCommits(t *testing.T) {

@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 )
 
 // scenarioSeedCount is the default number of seeds of a scripted scenario.
@@ -23,7 +22,7 @@ const rareScenarioSeedCount = 48
 type scenario struct {
 	*injector
 	// primary and secondary are the roles at the start.
-	primary, secondary membership.Node
+	primary, secondary block.NodeID
 }
 
 func runScenario(t *testing.T, script func(c *scenario)) {
@@ -31,7 +30,7 @@ func runScenario(t *testing.T, script func(c *scenario)) {
 }
 
 // runForEachRole runs script with the primary, and then with the secondary, as the faulty node.
-func runForEachRole(t *testing.T, script func(c *scenario, faultyNode membership.Node)) {
+func runForEachRole(t *testing.T, script func(c *scenario, faultyNode block.NodeID)) {
 	t.Run("primary", func(t *testing.T) { runScenario(t, func(c *scenario) { script(c, c.primary) }) })
 	t.Run("secondary", func(t *testing.T) { runScenario(t, func(c *scenario) { script(c, c.secondary) }) })
 }
@@ -60,7 +59,7 @@ func (c *scenario) stopWitness() {
 	c.startBurst()
 }
 
-func (c *scenario) executeSwitchover(id membership.Node) error {
+func (c *scenario) executeSwitchover(id block.NodeID) error {
 	return c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.Switchover(t, admin.Operation{}) })
 }
 
@@ -72,17 +71,17 @@ func (c *scenario) createVolume(name string, size int64) {
 }
 
 // writeBlocks writes blockCount blocks from firstBlock through node id.
-func (c *scenario) writeBlocks(id membership.Node, volume string, firstBlock, blockCount int64) error {
+func (c *scenario) writeBlocks(id block.NodeID, volume string, firstBlock, blockCount int64) error {
 	return c.executeOn(id, volume, &block.Request{Op: block.OpWrite, Offset: firstBlock * block.Size, Length: blockCount * block.Size})
 }
 
 // awaitSoleRole waits until id serves as the only in-sync node.
-func (c *scenario) awaitSoleRole(id membership.Node, timeout time.Duration) {
+func (c *scenario) awaitSoleRole(id block.NodeID, timeout time.Duration) {
 	c.waitUntil(timeout, "served by node "+id.String()+" alone", func() bool { return c.isExcluded(id.Peer()) && c.getStatus(id).Serving })
 }
 
 // awaitSoleServer is awaitSoleRole, and requires that guests get answers from id.
-func (c *scenario) awaitSoleServer(id membership.Node, timeout time.Duration) {
+func (c *scenario) awaitSoleServer(id block.NodeID, timeout time.Duration) {
 	c.awaitSoleRole(id, timeout)
 	requireNoError(c.executeOn(id, volumeNames[0], &block.Request{Op: block.OpRead, Length: areaBlocks * block.Size}))
 }
@@ -92,7 +91,7 @@ func containsPhrase(problems []string, phrase string) bool {
 }
 
 // requireProblems checks that the status of id rules out a failover, and contains each of phrases.
-func (c *scenario) requireProblems(id membership.Node, phrases ...string) {
+func (c *scenario) requireProblems(id block.NodeID, phrases ...string) {
 	status := c.getStatus(id)
 	for _, phrase := range phrases {
 		require(containsPhrase(status.Problems, phrase) && !status.WouldTakeOver, "node %s has the problems %q, expected one with %q", id, status.Problems, phrase)
@@ -101,7 +100,7 @@ func (c *scenario) requireProblems(id membership.Node, phrases ...string) {
 
 // requireRefusal checks that no node answers a request for longer than every
 // timeout of membership, and that the status of id contains each of phrases.
-func (c *scenario) requireRefusal(id membership.Node, phrases ...string) {
+func (c *scenario) requireRefusal(id block.NodeID, phrases ...string) {
 	answerCount, term := c.answerCount, c.record.Term
 	c.RunFor(12 * time.Second)
 	require(c.answerCount == answerCount && !c.getStatus(id).Serving, "node %s serves, and %d requests succeeded", id, c.answerCount-answerCount)
@@ -128,7 +127,7 @@ func (c *scenario) acceptLoss() {
 }
 
 // forcePromotion suspends the guests, whose checks assume that the witness knows the primary, and promotes id.
-func (c *scenario) forcePromotion(id membership.Node) {
+func (c *scenario) forcePromotion(id block.NodeID) {
 	c.isIdle = true
 	c.acceptLoss()
 	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
@@ -149,6 +148,6 @@ func (s *simulation) repair(spec admin.RepairSpec) {
 	}))
 }
 
-func (c *scenario) discardLocalWrites(id membership.Node) {
+func (c *scenario) discardLocalWrites(id block.NodeID) {
 	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) }))
 }

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 
 func TestStatusNamesSlowDiskThatMakesProgress(t *testing.T) {
-	runForEachRole(t, func(c *scenario, slowNode membership.Node) {
+	runForEachRole(t, func(c *scenario, slowNode block.NodeID) {
 		c.createColdVolume()
-		hasWarning := func(id membership.Node, phrase string) bool { return containsPhrase(c.getStatus(id).Warnings, phrase) }
+		hasWarning := func(id block.NodeID, phrase string) bool { return containsPhrase(c.getStatus(id).Warnings, phrase) }
 		term, disk := c.record.Term, c.Hosts[slowNode].Disk
 		disk.Faults = world.DiskFaults{PathSuffix: coldPath, WriteDelay: 2 * time.Second}
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))

@@ -4,10 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -53,7 +52,7 @@ func (c *scenario) requireBoundedLatency(isFinished func() bool) {
 func TestSlowSectorsDoNotStallGuestDuringVerify(t *testing.T) {
 	for _, delay := range []time.Duration{2 * time.Second, 4 * time.Second, errorRecoveryTime} {
 		t.Run(delay.String(), func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+			runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 				c.writeFirstChunk()
 				disk := c.Hosts[faultyNode].Disk
 				addSlowBadSectors(disk, delay)

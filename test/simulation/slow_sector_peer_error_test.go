@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
+	"twindisk/internal/mirror/divergence"
 )
 
 func TestGuestReadsSlowSectorsBesideUnreadableBlockOfPeer(t *testing.T) {

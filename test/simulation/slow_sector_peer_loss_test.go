@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/pair"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 // The peer supplies the blocks, and crashes before the repair has found the sector, which a write then heals.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 // readFirstChunk reads the slow sectors and healthyBlock with one request, and returns its latency.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -28,7 +28,7 @@ func (c *scenario) delayReadsOfFaultyBlock(disk *world.Disk, blocksDisk bool, is
 	}
 }
 
-func (c *scenario) addSlowBadSector(id membership.Node, blocksDisk bool) {
+func (c *scenario) addSlowBadSector(id block.NodeID, blocksDisk bool) {
 	disk := c.Hosts[id].Disk
 	disk.MarkUnreadable(coldPath, faultyBlock)
 	c.delayReadsOfFaultyBlock(disk, blocksDisk, func() bool { return disk.IsUnreadable(coldPath, faultyBlock) })
@@ -56,7 +56,7 @@ func TestVerifyPassesSlowSector(t *testing.T) {
 		"readable sector":                {},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+			runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 				c.writeColdVolume()
 				if test.isBad {
 					c.addSlowBadSector(faultyNode, test.blocksDisk)

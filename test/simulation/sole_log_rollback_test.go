@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
 )
 
 // The backup has the current checkpoint number. Only the excluded peer knows a later flush, whose position further writes would pass.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 func TestReconnectionAfterOutageFailsNoSplitWrite(t *testing.T) {

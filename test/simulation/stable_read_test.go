@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 )
 
 // A write tears on the primary's failing disk, and succeeds on the node that is being resynced, which cannot take over.

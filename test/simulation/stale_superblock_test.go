@@ -4,16 +4,17 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 // Only a volume's log still shows that its node has served alone. The peer has the record of an earlier write to the same block.
 func TestVolumeLogExposesStaleSuperblockOfSoleNode(t *testing.T) {
-	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+	runForEachRole(t, func(c *scenario, survivor block.NodeID) {
 		c.createColdVolume()
 		c.RunFor(3 * time.Second)
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))

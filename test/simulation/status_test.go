@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 func TestStatusNamesDiskFaultOnBothNodes(t *testing.T) {
@@ -14,11 +14,11 @@ func TestStatusNamesDiskFaultOnBothNodes(t *testing.T) {
 		"write-errors": {"has failed", "has failed"},
 	} {
 		t.Run(kind, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+			runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 				c.breakDisk(faultyNode, kind)
 				c.startBurst()
 				c.awaitSoleServer(faultyNode.Peer(), 12*time.Second)
-				hasFirstProblem := func(id membership.Node, prefix string) bool {
+				hasFirstProblem := func(id block.NodeID, prefix string) bool {
 					problems := c.getStatus(id).Problems
 					return len(problems) > 0 && strings.HasPrefix(problems[0], prefix)
 				}

@@ -5,8 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 
@@ -23,7 +22,7 @@ type backup struct {
 	payloads payloadWrites
 }
 
-func (r *checkedRun) takeBackup(id membership.Node) backup {
+func (r *checkedRun) takeBackup(id block.NodeID) backup {
 	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync(), isSole: r.isExcluded(id.Peer())}
 	b.payloads = r.oracle.collectPayloadWrites(id)
 	if n := &r.oracle.nodes[id]; n.hasLostMetadata {
@@ -34,7 +33,7 @@ func (r *checkedRun) takeBackup(id membership.Node) backup {
 }
 
 // restoreStore returns every file of the stopped node id to the state of b.
-func (r *checkedRun) restoreStore(id membership.Node, b backup) {
+func (r *checkedRun) restoreStore(id block.NodeID, b backup) {
 	if b.time == 0 {
 		r.wipeStore(id, true) // Its named images may have other identities, which only an operator can accept.
 		return
@@ -43,7 +42,7 @@ func (r *checkedRun) restoreStore(id membership.Node, b backup) {
 }
 
 // restoreMetadata is like restoreStore for images on other disks, which keep their content.
-func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
+func (r *checkedRun) restoreMetadata(id block.NodeID, b backup) {
 	r.replaceStore(id, b, func() {
 		for _, path := range slices.Concat(r.listMetadataPaths(id), b.snapshot.ListPaths()) {
 			if strings.HasPrefix(path, metadataDirectory) && !r.Hosts[id].Disk.RestoreFile(b.snapshot, path) {
@@ -54,7 +53,7 @@ func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
 }
 
 // wipeStore gives the stopped node id an empty data directory. Its named images are zeroed, or keep their content.
-func (r *checkedRun) wipeStore(id membership.Node, zeroesNamedImages bool) {
+func (r *checkedRun) wipeStore(id block.NodeID, zeroesNamedImages bool) {
 	disk := r.Hosts[id].Disk
 	r.replaceStore(id, backup{}, func() {
 		for _, path := range disk.ListPaths() {
@@ -67,7 +66,7 @@ func (r *checkedRun) wipeStore(id membership.Node, zeroesNamedImages bool) {
 	})
 }
 
-func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) {
+func (r *checkedRun) replaceStore(id block.NodeID, b backup, replace func()) {
 	r.Tracef("%s: the store returns to the state of %v", id, b.time)
 	hadLostMetadata := r.oracle.nodes[id].hasLostMetadata
 	replace()
@@ -95,7 +94,7 @@ const (
 var fileDamages = []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFile, staleFile, exchangedFile}
 
 // damageFiles damages the metadata files at paths on node id. Only flippedFile is possible while it runs.
-func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...string) {
+func (r *checkedRun) damageFiles(id block.NodeID, kind fileDamage, paths ...string) {
 	disk, b := r.Hosts[id].Disk, drawElement(r.simulation, r.backups[id])
 	r.Tracef("%s: the files %q are %s, with a backup of %v", id, paths, kind, b.time)
 	for _, path := range paths {
@@ -137,7 +136,7 @@ func (r *checkedRun) flipFileBit(disk *world.Disk, path string) {
 }
 
 // runClone runs a copy of the running node id beside it while during runs. The guests require that it answers no request.
-func (r *checkedRun) runClone(id membership.Node, during func()) {
+func (r *checkedRun) runClone(id block.NodeID, during func()) {
 	clone := r.Hosts[id].Clone()
 	r.startOn(clone).isExpectedReport = r.oracle.expectDroppedPayloads(id)
 	during()

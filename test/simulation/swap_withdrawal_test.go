@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/membership"
-	"twindisk/internal/task"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
 )
 
 func TestStopAwaitsResultOfRefusedExclusion(t *testing.T) {

@@ -6,17 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 // Each test here undoes the last acknowledged write to block 0 of coldVolume, during a power loss.
 
-func (c *scenario) undoColdWrite(ids ...membership.Node) {
+func (c *scenario) undoColdWrite(ids ...block.NodeID) {
 	for _, id := range ids {
 		c.cutPower(id)
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/pair"
+	"twindisk/internal/control/pair"
 )
 
 func TestSecondaryWaitsForSlowerPrimaryToSuspendGuests(t *testing.T) {

@@ -10,9 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 )
 
 // This file prints the history of one block.
@@ -76,7 +75,7 @@ func (g *guests) traceRequest(a *attachment, request *block.Request, stamp uint6
 		request.Offset/block.SectorSize, request.Length/block.SectorSize, request.FUA, event)
 }
 
-func (s *simulation) traceReports(id membership.Node, reports []divergence.Report) {
+func (s *simulation) traceReports(id block.NodeID, reports []divergence.Report) {
 	for _, report := range reports {
 		if isTraced(report.Volume, report.Offset, report.Length) {
 			s.Tracef("    REPORT from %s: %s on %v, repaired: %t", id, report.Cause, report.DamagedNode, report.Repaired)
@@ -84,7 +83,7 @@ func (s *simulation) traceReports(id membership.Node, reports []divergence.Repor
 	}
 }
 
-func (o *oracle) traceWrite(id membership.Node, b *blockState, content []byte, err error) {
+func (o *oracle) traceWrite(id block.NodeID, b *blockState, content []byte, err error) {
 	if isTraced(b.volume, b.index*block.Size, block.Size) {
 		o.g.Tracef("    disk of %s: writes %s, error %v", id, describeContent(content), err)
 	}

@@ -4,8 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/simulation/world"
 )
 
@@ -45,9 +44,9 @@ func TestBadSectorUnderUnansweredWriteIsRepairedAfterEarlierOutage(t *testing.T)
 
 // This is an open bug. A rolled-back log file of the secondary leaves the same evidence of a write that was acknowledged.
 func TestBadSectorStaysUnreadableBesideWriteThatStartedWithoutPeer(t *testing.T) {
-	for name, getNode := range map[string]func(r *checkedRun) membership.Node{
-		"primary":   func(r *checkedRun) membership.Node { return r.primary },
-		"secondary": func(r *checkedRun) membership.Node { return r.secondary },
+	for name, getNode := range map[string]func(r *checkedRun) block.NodeID{
+		"primary":   func(r *checkedRun) block.NodeID { return r.primary },
+		"secondary": func(r *checkedRun) block.NodeID { return r.secondary },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runChecked(t, 4, func(r *checkedRun) {

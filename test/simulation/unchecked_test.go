@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -26,7 +25,7 @@ func (c *scenario) createSpreadVolume() {
 }
 
 // getCheckedBytes returns the progress of the check of the images of id, as observer shows it, or -1 if they are checked.
-func (c *scenario) getCheckedBytes(observer, id membership.Node) int64 {
+func (c *scenario) getCheckedBytes(observer, id block.NodeID) int64 {
 	for _, images := range c.getStatus(observer).Unchecked {
 		if images.Node == id {
 			return images.DoneBytes
@@ -35,18 +34,18 @@ func (c *scenario) getCheckedBytes(observer, id membership.Node) int64 {
 	return -1
 }
 
-func (c *scenario) awaitCheckedImages(observer membership.Node) {
+func (c *scenario) awaitCheckedImages(observer block.NodeID) {
 	c.waitUntil(recoveryTimeout, "checked", func() bool { return c.isUp(observer) && !c.getStatus(observer).IsChecking() })
 }
 
 func TestImageCheckAllowsFailoverAndKeepsItsProgressAcrossReconnect(t *testing.T) {
-	runForEachRole(t, func(c *scenario, restarted membership.Node) {
+	runForEachRole(t, func(c *scenario, restarted block.NodeID) {
 		c.createSpreadVolume()
 		c.crash(restarted)
 		c.delayDisk(restarted, 40*time.Millisecond)
 		c.start(restarted)
 		c.waitUntil(recoveryTimeout, "partly checked", func() bool { return c.getCheckedBytes(restarted.Peer(), restarted) >= 6<<30 })
-		for _, id := range []membership.Node{nodeA, nodeB} {
+		for _, id := range []block.NodeID{nodeA, nodeB} {
 			require(c.getStatus(id).WouldTakeOver && c.getCheckedBytes(id, restarted) > 0, "node %s has the status %+v", id, c.getStatus(id))
 			require(c.getCheckedBytes(id, restarted.Peer()) < 0, "node %s shows the other node as unchecked", id)
 		}
@@ -68,7 +67,7 @@ func TestImageCheckAllowsFailoverAndKeepsItsProgressAcrossReconnect(t *testing.T
 }
 
 func TestOneMismatchLeadsToRepairOfAllOthers(t *testing.T) {
-	runForEachRole(t, func(c *scenario, damaged membership.Node) {
+	runForEachRole(t, func(c *scenario, damaged block.NodeID) {
 		c.createSpreadVolume()
 		path := getImagePath(spreadVolume)
 		for index := range int64(spreadCount) {
@@ -85,7 +84,7 @@ func TestOneMismatchLeadsToRepairOfAllOthers(t *testing.T) {
 }
 
 func TestIsolatedMismatchLeavesPairAbleToFailOver(t *testing.T) {
-	runForEachRole(t, func(c *scenario, damaged membership.Node) {
+	runForEachRole(t, func(c *scenario, damaged block.NodeID) {
 		c.createSpreadVolume()
 		c.Hosts[damaged].Disk.DamageBlock(getImagePath(spreadVolume), spreadBlocks)
 		c.waitUntil(recoveryTimeout, "unchecked", func() bool { return c.getCheckedBytes(c.primary, damaged) >= 0 })

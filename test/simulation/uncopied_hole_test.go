@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 )
 
 // This test shows an open bug: the read of a never written block fails, although both images hold its zeros.

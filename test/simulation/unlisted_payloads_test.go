@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 
@@ -25,7 +24,7 @@ func TestAdoptedImageHasPayloadsOfUnlistedVolume(t *testing.T) {
 		"full disk at the promotion": {isFullAtPromotion: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runDegraded(t, func(c *scenario, survivor membership.Node) {
+			runDegraded(t, func(c *scenario, survivor block.NodeID) {
 				disk := c.Hosts[survivor].Disk
 				backup := disk.TakeSnapshot()
 				c.createColdVolume()

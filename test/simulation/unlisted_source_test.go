@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
 )
 
 // The primary has never served alone, and its log has the checksum of the write that only the secondary's image holds.

@@ -6,15 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 )
 
 // loseRecordsBesideReadError returns once the pair is in sync after an outage. Only the log of the peer of holder lists the last writeCount
 // writes to faultyBlock, and holder cannot read that block. Its copy has the first keptCount of them, and the peer's has none.
 // If losesLog is set, holder loses all its log files, and so its checksums.
-func (c *scenario) loseRecordsBesideReadError(holder membership.Node, writeCount, keptCount int, losesLog bool) {
+func (c *scenario) loseRecordsBesideReadError(holder block.NodeID, writeCount, keptCount int, losesLog bool) {
 	c.writeColdVolume()
 	disk := c.Hosts[holder].Disk
 	backup, contents := disk.TakeSnapshot(), [][]byte{disk.GetCurrentBlock(coldPath, faultyBlock)}
@@ -54,15 +53,15 @@ func TestNodeDoesNotServeBlockWhoseLostWriteOnlyItsOwnLogLists(t *testing.T) {
 		"write is kept": {1, 1, false}, "write is lost": {1, 0, false}, "two writes are kept": {2, 2, false}, "two writes are lost": {2, 0, false},
 		"write is kept without a log": {1, 1, true}, "write is lost with the log": {1, 0, true}, "two writes are lost with the log": {2, 0, true},
 	} {
-		for eventName, runEvent := range map[string]func(c *scenario, holder membership.Node){
-			"no event": func(*scenario, membership.Node) {},
-			"restart": func(c *scenario, holder membership.Node) {
+		for eventName, runEvent := range map[string]func(c *scenario, holder block.NodeID){
+			"no event": func(*scenario, block.NodeID) {},
+			"restart": func(c *scenario, holder block.NodeID) {
 				c.crash(holder)
 				c.crash(holder.Peer())
 				c.startBothNodes()
 				c.RunFor(20 * time.Second)
 			},
-			"failover": func(c *scenario, holder membership.Node) {
+			"failover": func(c *scenario, holder block.NodeID) {
 				c.crash(holder)
 				c.awaitSoleRole(holder.Peer(), recoveryTimeout)
 			},
@@ -71,7 +70,7 @@ func TestNodeDoesNotServeBlockWhoseLostWriteOnlyItsOwnLogLists(t *testing.T) {
 				continue // TestRejectionForSeveralUnsharedWritesOverwritesNeitherCopy has that case.
 			}
 			t.Run(name+","+eventName, func(t *testing.T) {
-				runForEachRole(t, func(c *scenario, holder membership.Node) {
+				runForEachRole(t, func(c *scenario, holder block.NodeID) {
 					c.loseRecordsBesideReadError(holder, test.writeCount, test.keptCount, test.losesLog)
 					runEvent(c, holder)
 					require(c.readColdBlock(faultyBlock) != nil, "block %d was served without a readable copy of its last write", faultyBlock)
@@ -86,7 +85,7 @@ func TestNodeDoesNotServeBlockWhoseLostWriteOnlyItsOwnLogLists(t *testing.T) {
 func TestRejectionForSeveralUnsharedWritesOverwritesNeitherCopy(t *testing.T) {
 	for name, keptCount := range map[string]int{"first write is kept": 1, "writes are lost, failover": 0} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, holder membership.Node) {
+			runForEachRole(t, func(c *scenario, holder block.NodeID) {
 				c.loseRecordsBesideReadError(holder, 2, keptCount, false)
 				if keptCount == 0 {
 					c.crash(holder)

@@ -8,19 +8,18 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/envelope"
-	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/pair"
-	"twindisk/internal/statefile"
-	"twindisk/internal/task"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/envelope"
+	"twindisk/internal/storage/format4/statefile"
+	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 
 // removeImageLocations makes the state files of node id name no image, like those of format 3.
-func (c *scenario) removeImageLocations(id membership.Node) {
+func (c *scenario) removeImageLocations(id block.NodeID) {
 	disk, location := c.Hosts[id].Disk, regexp.MustCompile(`"image":\{[^}]*\},`)
 	for _, path := range c.listMetadataPaths(id) {
 		if !strings.HasSuffix(strings.TrimSuffix(path, metadata.MirrorSuffix), ".state") {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // The primary can read neither its image nor its checksums, and the secondary's metadata is older than the block's last write.

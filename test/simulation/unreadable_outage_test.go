@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // After an outage under load, one node may have lost records or metadata, and cannot read its images for longer than the resync waits.
@@ -22,10 +22,10 @@ func TestRandomReadErrorsAfterOutage(t *testing.T) {
 		r.cutBothPower()
 		logPaths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !strings.HasSuffix(path, ".log") })
 		r.inject(drawElement(s, []fault{
-			func(membership.Node) {},
-			func(membership.Node) { r.damageFiles(id, staleFile, logPaths...) },
-			func(membership.Node) { r.damageFiles(id, missingFile, logPaths[0], getTwinPath(logPaths[0])) },
-			func(membership.Node) { r.restoreMetadata(id, r.backups[id][0]) },
+			func(block.NodeID) {},
+			func(block.NodeID) { r.damageFiles(id, staleFile, logPaths...) },
+			func(block.NodeID) { r.damageFiles(id, missingFile, logPaths[0], getTwinPath(logPaths[0])) },
+			func(block.NodeID) { r.restoreMetadata(id, r.backups[id][0]) },
 		}), id)
 		r.restart(id)
 		r.RunFor(100 * time.Millisecond) // The start reads a sample of each image.

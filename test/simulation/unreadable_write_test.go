@@ -5,17 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/mirror/divergence"
 )
 
 // In each test here, a listed node loses an acknowledged write to faultyBlock, and its peer holds that write but cannot read it.
 // Every successful read is checked against the guests' history.
 
 // loseWriteBesideReadError returns once the pair is in sync without a verdict on the block. The holder loses power too if isOutage is set.
-func (c *scenario) loseWriteBesideReadError(loser membership.Node, isOutage bool) {
+func (c *scenario) loseWriteBesideReadError(loser block.NodeID, isOutage bool) {
 	c.createColdVolume()
 	requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
 	c.RunFor(settleDuration)
@@ -42,10 +41,10 @@ func (c *scenario) loseWriteBesideReadError(loser membership.Node, isOutage bool
 	require(c.readColdBlock(faultyBlock) != nil, "block %d was served without a readable copy of its last write", faultyBlock)
 }
 
-func runForEachLoss(t *testing.T, script func(c *scenario, loser membership.Node)) {
+func runForEachLoss(t *testing.T, script func(c *scenario, loser block.NodeID)) {
 	for name, isOutage := range map[string]bool{"one node without power": false, "both nodes without power": true} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, loser membership.Node) {
+			runForEachRole(t, func(c *scenario, loser block.NodeID) {
 				c.loseWriteBesideReadError(loser, isOutage)
 				script(c, loser)
 			})
@@ -53,7 +52,7 @@ func runForEachLoss(t *testing.T, script func(c *scenario, loser membership.Node
 	}
 }
 
-func (c *scenario) requireLostWriteIsCopied(holder membership.Node) {
+func (c *scenario) requireLostWriteIsCopied(holder block.NodeID) {
 	c.Hosts[holder].Disk.OnApply = nil
 	c.endFaults()
 	requireNoError(c.readColdBlock(faultyBlock))
@@ -61,14 +60,14 @@ func (c *scenario) requireLostWriteIsCopied(holder membership.Node) {
 }
 
 func TestWriteSurvivesReadErrorOfItsOnlyCopy(t *testing.T) {
-	runForEachLoss(t, func(c *scenario, loser membership.Node) {
+	runForEachLoss(t, func(c *scenario, loser block.NodeID) {
 		c.requireLostWriteIsCopied(loser.Peer())
 		c.requireCauses(divergence.ReadError)
 	})
 }
 
 func TestSurvivorDoesNotServeBlockWhoseWriteItLost(t *testing.T) {
-	runForEachLoss(t, func(c *scenario, loser membership.Node) {
+	runForEachLoss(t, func(c *scenario, loser block.NodeID) {
 		c.crash(loser.Peer())
 		c.awaitSoleRole(loser, recoveryTimeout)
 		require(c.readColdBlock(faultyBlock) != nil, "node %s has served block %d without its last write", loser, faultyBlock)
@@ -77,20 +76,20 @@ func TestSurvivorDoesNotServeBlockWhoseWriteItLost(t *testing.T) {
 }
 
 func TestFlushFailsWhileOnlyCopyOfWriteIsUnreadable(t *testing.T) {
-	for name, resolve := range map[string]func(c *scenario, holder membership.Node){
-		"readable again": func(c *scenario, holder membership.Node) { c.Hosts[holder].Disk.OnApply = nil },
-		"loss accepted": func(c *scenario, holder membership.Node) {
+	for name, resolve := range map[string]func(c *scenario, holder block.NodeID){
+		"readable again": func(c *scenario, holder block.NodeID) { c.Hosts[holder].Disk.OnApply = nil },
+		"loss accepted": func(c *scenario, holder block.NodeID) {
 			c.Hosts[holder].Disk.OnApply = nil
 			c.Hosts[holder].Disk.MarkUnreadable(coldPath, faultyBlock) // The repair's write ends that error.
 			c.acceptLoss()
 			c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: coldVolume}, Source: holder.Peer(), AcceptsLoss: true, OverwritesUnreadable: true})
 		},
-		"written again": func(c *scenario, _ membership.Node) {
+		"written again": func(c *scenario, _ block.NodeID) {
 			requireNoError(c.writeBlocks(c.record.Primary, coldVolume, faultyBlock, 1))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, loser membership.Node) {
+			runForEachRole(t, func(c *scenario, loser block.NodeID) {
 				c.loseWriteBesideReadError(loser, false)
 				for range 2 {
 					err := c.execute(coldVolume, &block.Request{Op: block.OpFlush})

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // The two histories here leave the same evidence: both nodes have lost power, only the primary's log lists a write, and the primary's copy is unreadable.

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 )
 
 // failWritesToFaultyBlock makes faultyBlock damaged and unwritable on the primary, and lets it serve alone after a failed repair.

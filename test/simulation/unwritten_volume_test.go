@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // The loss of the first files of both logs is a gap, and the first file of a volume that was never written must not look lost.

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/pair"
-	"twindisk/internal/store"
-	"twindisk/internal/wire"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/wire"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 

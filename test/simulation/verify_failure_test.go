@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 // One node's disk cannot list the extents of the first volume.
@@ -18,7 +18,7 @@ func TestVerifyContinuesAfterFailingVolume(t *testing.T) {
 		c.isIdle = true
 		c.createVolume("cold", 1<<20)
 		requireNoError(c.writeBlocks(c.primary, "cold", 7, 2))
-		disk := c.Hosts[membership.Node(c.Random.IntN(2))].Disk
+		disk := c.Hosts[block.NodeID(c.Random.IntN(2))].Disk
 		previousOnApply := disk.OnApply
 		disk.OnApply = func(path string, op *store.Op) {
 			if op.Kind == store.ListExtents && path == getImagePath("vm00") {
@@ -37,7 +37,7 @@ func TestVerifyContinuesAfterFailingVolume(t *testing.T) {
 		disk.DamageBlock(getImagePath("cold"), 7)
 		c.RunFor(period)
 		require(isRepaired(c.reports, 7), "continuous verify did not reach the second volume within a period: %+v", c.reports)
-		for _, node := range []membership.Node{c.primary, c.secondary} {
+		for _, node := range []block.NodeID{c.primary, c.secondary} {
 			status := c.getStatus(node)
 			require(len(status.Verify.Unverifiable) == 1 && status.Verify.Unverifiable[0].Volume == "vm00" && len(status.Warnings) > 0,
 				"the status of node %s does not list the unverifiable volume: %+v", node, status)

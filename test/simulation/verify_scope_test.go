@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
-	"twindisk/internal/pair"
-	"twindisk/internal/task"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 )
 
 func TestVerifyRunReportsOfflineVolume(t *testing.T) {

@@ -4,15 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
 // excludeUnnoticed has the peer exclude staleNode, which does not learn of it, and
 // acknowledge a write. endAbsence returns staleNode to the witness, but not to its peer.
-func (c *scenario) excludeUnnoticed(staleNode membership.Node) (endAbsence func()) {
+func (c *scenario) excludeUnnoticed(staleNode block.NodeID) (endAbsence func()) {
 	c.isolate(staleNode)
 	switch c.Random.IntN(3) {
 	case 0:
@@ -31,12 +32,12 @@ func (c *scenario) excludeUnnoticed(staleNode membership.Node) (endAbsence func(
 }
 
 // isServingAlone excludes a primary that has just resumed, and still takes its session for alive.
-func (c *scenario) isServingAlone(id membership.Node) bool {
+func (c *scenario) isServingAlone(id block.NodeID) bool {
 	status := c.getStatus(id)
 	return status.Serving && status.State == admin.Degraded
 }
 
-func (c *scenario) requireNeverServing(id membership.Node) {
+func (c *scenario) requireNeverServing(id block.NodeID) {
 	require(!c.RunUntil(2*membership.WitnessLeaseDuration, func() bool { return c.isServingAlone(id) }), "the excluded node %s serves", id)
 }
 
@@ -56,13 +57,13 @@ func TestHealthyPairSurvivesWitnessRestore(t *testing.T) {
 
 // The backup holds all that the excluded node has seen, and the sole replica cannot replace it.
 func TestRestoredWitnessIsNoPermission(t *testing.T) {
-	for name, removeSoleNode := range map[string]func(c *scenario, id membership.Node){
-		"cut off": func(c *scenario, id membership.Node) { c.Witness.SetReachable(id, false) },
+	for name, removeSoleNode := range map[string]func(c *scenario, id block.NodeID){
+		"cut off": func(c *scenario, id block.NodeID) { c.Witness.SetReachable(id, false) },
 		"crashed": (*scenario).crash,
 		"off":     (*scenario).cutPower,
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, staleNode membership.Node) {
+			runForEachRole(t, func(c *scenario, staleNode block.NodeID) {
 				backup := c.Witness.GetSnapshot()
 				endAbsence := c.excludeUnnoticed(staleNode)
 				removeSoleNode(c, staleNode.Peer())
@@ -77,7 +78,7 @@ func TestRestoredWitnessIsNoPermission(t *testing.T) {
 }
 
 func TestSoleNodeConfirmsRecordAtRestoredWitness(t *testing.T) {
-	runForEachRole(t, func(c *scenario, staleNode membership.Node) {
+	runForEachRole(t, func(c *scenario, staleNode block.NodeID) {
 		backup := c.Witness.GetSnapshot()
 		endAbsence := c.excludeUnnoticed(staleNode)
 		c.Witness.SetDown(true)
@@ -95,7 +96,7 @@ func TestSoleNodeConfirmsRecordAtRestoredWitness(t *testing.T) {
 func TestSoleNodeWithLapsedLeaseNeedsPeerInNewIncarnation(t *testing.T) {
 	for name, hasLostData := range map[string]bool{"restarted": false, "restored": true} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, staleNode membership.Node) {
+			runForEachRole(t, func(c *scenario, staleNode block.NodeID) {
 				backup, survivor := c.Witness.GetSnapshot(), staleNode.Peer()
 				endAbsence := c.excludeUnnoticed(staleNode)
 				c.Witness.SetDown(true)
@@ -152,7 +153,7 @@ func TestPowerLossOfNodesAndWitnessNeedsNoOperator(t *testing.T) {
 
 // The witness may have lost that the peer rejoined and took over, and the disk may be a backup from before that.
 func TestRebootedSoleNodeNeedsPeerAfterWitnessRestart(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		survivor := faultyNode.Peer()
 		c.cutPower(faultyNode)
 		c.awaitSoleServer(survivor, 5*time.Second)
@@ -166,9 +167,9 @@ func TestRebootedSoleNodeNeedsPeerAfterWitnessRestart(t *testing.T) {
 }
 
 // loseExclusion has excluder exclude its peer without learning so, empties the witness, and returns its last content.
-func (c *scenario) loseExclusion(excluder membership.Node) (backup membership.Snapshot) {
+func (c *scenario) loseExclusion(excluder block.NodeID) (backup membership.Snapshot) {
 	recordSwap := c.Witness.OnSwap
-	c.Witness.OnSwap = func(sender membership.Node, previous, next membership.Record) {
+	c.Witness.OnSwap = func(sender block.NodeID, previous, next membership.Record) {
 		recordSwap(sender, previous, next)
 		backup, c.Witness.OnSwap = c.Witness.GetSnapshot(), recordSwap
 		c.Witness.Wipe() // The reply shows the empty witness, as a read after a lost reply would.
@@ -183,7 +184,7 @@ func (c *scenario) loseExclusion(excluder membership.Node) (backup membership.Sn
 }
 
 func TestPairRecoversFromLostExclusion(t *testing.T) {
-	runForEachRole(t, func(c *scenario, excluder membership.Node) {
+	runForEachRole(t, func(c *scenario, excluder block.NodeID) {
 		c.loseExclusion(excluder)
 		c.requireRecovery()
 	})
@@ -191,7 +192,7 @@ func TestPairRecoversFromLostExclusion(t *testing.T) {
 
 // The record that returns lists one node alone, which is right only if that node has synced every write.
 func TestLostExclusionThatReturnsLosesNoWrite(t *testing.T) {
-	runForEachRole(t, func(c *scenario, excluder membership.Node) {
+	runForEachRole(t, func(c *scenario, excluder block.NodeID) {
 		backup := c.loseExclusion(excluder)
 		c.Witness.SetDown(true)
 		c.Network.Heal()

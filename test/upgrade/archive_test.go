@@ -15,9 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
@@ -126,7 +125,7 @@ func TestWriteArchives(t *testing.T) {
 // writeArchive stores the data of a pair and its witness, without configuration or keys.
 func writeArchive(t *testing.T, state state, archivePath string) {
 	p := pairtest.StartRelease(t, *oldProgram)
-	damageBlock := func(node membership.Node, index int) {
+	damageBlock := func(node block.NodeID, index int) {
 		p.WriteImage(p.GetImagePath(node, "vm00"), int64(index)*block.Size, generateBlocks(index, 1, damagedVersion))
 	}
 	for _, volume := range volumes {
@@ -142,7 +141,7 @@ func writeArchive(t *testing.T, state state, archivePath string) {
 	if state.isDegraded {
 		p.StopNodes(syscall.SIGTERM, nodeB)
 		p.AwaitDegraded(nodeA)
-		runningNodes = []membership.Node{nodeA}
+		runningNodes = []block.NodeID{nodeA}
 	}
 	for _, volume := range volumes {
 		firstIndex, count := volume.getLateBlocks(state)

@@ -10,10 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/checksum"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/checksum"
 	"twindisk/test/pairtest"
 )
 
@@ -43,7 +42,7 @@ func forEachRelease(t *testing.T, test func(t *testing.T, p *pairtest.Pair)) {
 	}
 }
 
-func awaitCheckedImages(p *pairtest.Pair, node membership.Node) {
+func awaitCheckedImages(p *pairtest.Pair, node block.NodeID) {
 	p.WaitUntil("the images are checked", func() bool {
 		status := p.GetStatus(node)
 		return status.Serving && len(status.Unchecked) == 0

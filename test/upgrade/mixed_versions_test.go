@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/pki"
-	"twindisk/internal/transport"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/platform/transport"
 	"twindisk/internal/witness"
 	"twindisk/test/pairtest"
 )

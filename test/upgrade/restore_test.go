@@ -13,11 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/envelope"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/storage/envelope"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
@@ -26,7 +25,7 @@ import (
 
 // restoreArchive returns a stopped cluster with the archive's data, and new keys and addresses. The nodes
 // that are not among rebootedNodes find it as if it had been written in the current boot.
-func restoreArchive(t *testing.T, archivePath string, rebootedNodes []membership.Node, configure ...func(*config.Node)) *pairtest.Pair {
+func restoreArchive(t *testing.T, archivePath string, rebootedNodes []block.NodeID, configure ...func(*config.Node)) *pairtest.Pair {
 	p := pairtest.Start(t, 0, 0, configure...)
 	require.NoError(t, cluster.Down(t.Context(), p.Directory))
 	for _, path := range archivedPaths {

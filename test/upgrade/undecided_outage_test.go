@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/config"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 

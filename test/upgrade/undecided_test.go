@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/config"
-	"twindisk/internal/divergence"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/pairtest"
 )
 

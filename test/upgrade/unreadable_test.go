@@ -7,9 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
@@ -17,11 +16,11 @@ import (
 // A killed sole node of format 1 has no record of its last writes. So an unreadable block of a marked
 // region may be a bad sector whose content the excluded peer has, or the only copy of a flushed write.
 
-func readImageBlock(p *pairtest.Pair, node membership.Node, index int) []byte {
+func readImageBlock(p *pairtest.Pair, node block.NodeID, index int) []byte {
 	return p.ReadImage(p.GetImagePath(node, "vm00"), int64(index)*block.Size, block.Size)
 }
 
-func requireFailedRead(t *testing.T, p *pairtest.Pair, node membership.Node, index int) {
+func requireFailedRead(t *testing.T, p *pairtest.Pair, node block.NodeID, index int) {
 	_, err := p.ReadVolume(node, "vm00", int64(index)*block.Size, block.Size)
 	require.Error(t, err)
 }

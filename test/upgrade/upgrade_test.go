@@ -17,12 +17,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/envelope"
-	"twindisk/internal/membership"
-	"twindisk/internal/provision"
-	"twindisk/internal/statefile"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/envelope"
+	"twindisk/internal/storage/format4/statefile"
+	"twindisk/internal/tools/provision"
 	"twindisk/test/pairtest"
 	"twindisk/test/program"
 )
@@ -32,7 +31,7 @@ const nodeA, nodeB = pairtest.A, pairtest.B
 // scenario is an archive, and the nodes that have lost power since.
 type scenario struct {
 	state
-	rebootedNodes []membership.Node
+	rebootedNodes []block.NodeID
 }
 
 var scenarios = []scenario{
@@ -44,8 +43,8 @@ var scenarios = []scenario{
 	{degradedCrashed, nil},
 	{degradedCrashed, pairtest.Nodes},
 	{unflushed, nil},
-	{unflushed, []membership.Node{nodeA}},
-	{unflushed, []membership.Node{nodeB}},
+	{unflushed, []block.NodeID{nodeA}},
+	{unflushed, []block.NodeID{nodeB}},
 	{unflushed, pairtest.Nodes},
 	{resyncing, nil},
 	{resyncing, pairtest.Nodes},
@@ -71,9 +70,9 @@ func TestArchivesUpgradeWhole(t *testing.T) {
 }
 
 // getLostBlock returns the block of each volume whose unflushed write node loses with its power.
-func getLostBlock(node membership.Node) int { return firstLateBlock + int(node) }
+func getLostBlock(node block.NodeID) int { return firstLateBlock + int(node) }
 
-func undoUnflushedWrites(p *pairtest.Pair, nodes []membership.Node) {
+func undoUnflushedWrites(p *pairtest.Pair, nodes []block.NodeID) {
 	for _, node := range nodes {
 		for _, volume := range volumes {
 			index := getLostBlock(node)

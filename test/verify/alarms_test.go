@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/guest/client"
+	"twindisk/internal/base/block"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 )
 

@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/guest/client"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 )
 

@@ -9,13 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
 // fillQuarantine gives the stopped node a sparse file of the quarantine's limit, and returns its path.
-func fillQuarantine(t *testing.T, p *pairtest.Pair, node membership.Node) string {
+func fillQuarantine(t *testing.T, p *pairtest.Pair, node block.NodeID) string {
 	path := p.GetPath(node, "metadata/quarantine/filler")
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
@@ -26,7 +25,7 @@ func fillQuarantine(t *testing.T, p *pairtest.Pair, node membership.Node) string
 func TestUnexplainedBytesStayUntilQuarantineHasRoom(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		damaged   membership.Node
+		damaged   block.NodeID
 		losesSums bool
 	}{
 		"primary":                     {damaged: nodeA},

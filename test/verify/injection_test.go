@@ -12,11 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/cluster"
-	"twindisk/internal/divergence"
-	"twindisk/internal/guest/workload"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/guest/workload"
 	"twindisk/test/pairtest"
 )
 
@@ -24,7 +23,7 @@ const loadSeed = 7
 
 // address is one block of one copy.
 type address struct {
-	node   membership.Node
+	node   block.NodeID
 	volume string
 	index  int64
 }
@@ -77,11 +76,11 @@ func TestInjectionsUnderLoad(t *testing.T) {
 	for round, total := 0, 0; total < injectionCount || round < 4; round++ {
 		in.pending, in.isPending = nil, map[address]bool{}
 		// One image is damaged as a whole, and the other volumes in single places.
-		whole := address{node: membership.Node(round / 2 % 2), volume: volumes[round%len(volumes)]}
+		whole := address{node: block.NodeID(round / 2 % 2), volume: volumes[round%len(volumes)]}
 		others := slices.DeleteFunc(slices.Clone(volumes), func(volume string) bool { return volume == whole.volume })
 		snapshot, startedAt := in.takeSnapshot(whole), time.Now()
 		for range roundSize {
-			in.injectRandom(address{node: membership.Node(in.random.IntN(2)), volume: others[in.random.IntN(len(others))]})
+			in.injectRandom(address{node: block.NodeID(in.random.IntN(2)), volume: others[in.random.IntN(len(others))]})
 		}
 		if round%2 == 0 {
 			in.rollBack(snapshot)
@@ -89,7 +88,7 @@ func TestInjectionsUnderLoad(t *testing.T) {
 			in.truncate(whole, snapshot)
 		}
 		// Guests' reads may have repaired everything already.
-		command := in.StartCommand(membership.Node(round%2), "verify", "run")
+		command := in.StartCommand(block.NodeID(round%2), "verify", "run")
 		require.Less(t, command.AwaitExitCode(), 2, command.ErrorOutput.String())
 		total += in.checkRound(startedAt)
 	}

@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
 func TestRestoredImageIsRepairedDespiteFullQuarantine(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		restored                           membership.Node
+		restored                           block.NodeID
 		stopsPeer, reboots, losesDirectory bool
 	}{
 		"secondary":                 {restored: nodeB, reboots: true},

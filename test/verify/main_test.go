@@ -10,9 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/pairtest"
 )
 
@@ -42,12 +41,12 @@ func writeData(p *pairtest.Pair) []byte {
 }
 
 // damageBlocks overwrites count blocks of vm00 on node with bytes that differ between the nodes.
-func damageBlocks(p *pairtest.Pair, node membership.Node, first int64, count int) {
+func damageBlocks(p *pairtest.Pair, node block.NodeID, first int64, count int) {
 	p.WriteImage(p.GetImagePath(node, "vm00"), first*block.Size, pairtest.GenerateData(1000+uint64(node), count*block.Size))
 }
 
 // damageMetadata overwrites the start of the volumes' metadata files that match pattern.
-func damageMetadata(t *testing.T, p *pairtest.Pair, node membership.Node, pattern string) {
+func damageMetadata(t *testing.T, p *pairtest.Pair, node block.NodeID, pattern string) {
 	paths, err := filepath.Glob(p.GetPath(node, "metadata/volumes/"+pattern))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
@@ -75,7 +74,7 @@ func formatReports(reports []divergence.Report) (lines []string) {
 }
 
 // requireFindings runs `verify run` on node, and requires exactly the expected reports and the matching exit code.
-func requireFindings(t *testing.T, p *pairtest.Pair, node membership.Node, expected ...string) {
+func requireFindings(t *testing.T, p *pairtest.Pair, node block.NodeID, expected ...string) {
 	t.Helper()
 	require.Equal(t, expected, formatReports(p.RunScan(node, min(len(expected), 1), "verify", "run").Divergences))
 }

@@ -15,15 +15,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/config"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/pairtest"
 )
 
-func requireReadFailure(t *testing.T, p *pairtest.Pair, node membership.Node, index int64) {
+func requireReadFailure(t *testing.T, p *pairtest.Pair, node block.NodeID, index int64) {
 	t.Helper()
 	_, err := p.ReadVolume(node, "vm00", index*block.Size, block.Size)
 	require.ErrorIs(t, err, syscall.EIO)
@@ -139,7 +138,7 @@ func TestOperatorAcceptsALostBlock(t *testing.T) {
 
 func TestDamageAfterKill(t *testing.T) {
 	t.Parallel()
-	for name, killed := range map[string][]membership.Node{"primary": {nodeA}, "secondary": {nodeB}, "both": {nodeA, nodeB}} {
+	for name, killed := range map[string][]block.NodeID{"primary": {nodeA}, "secondary": {nodeB}, "both": {nodeA, nodeB}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := pairtest.Start(t, 1, volumeSize)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
@@ -78,7 +78,7 @@ func TestInterruptedAdoptionKeepsTheOriginal(t *testing.T) {
 		p.AwaitDegraded(faultyNode.Peer())
 		command.AwaitExitCode()
 		p.StartNodes(faultyNode)
-		requireOriginalOn := func(node membership.Node) {
+		requireOriginalOn := func(node block.NodeID) {
 			if p.AwaitInSync() != node {
 				p.RunCommand(node, 0, "switchover")
 			}

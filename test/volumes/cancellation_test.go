@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 
 // awaitAuditRecord waits until the log of node has a record with message for method.
-func awaitAuditRecord(p *pairtest.Pair, node membership.Node, message, method string) {
+func awaitAuditRecord(p *pairtest.Pair, node block.NodeID, message, method string) {
 	pattern := regexp.MustCompile(`"` + message + `" .*command=` + method)
 	p.WaitUntil("the log has "+message+" for "+method, func() bool {
 		return pattern.MatchString(pairtest.ReadText(p.GetPath(node, "node.log")))
@@ -23,7 +23,7 @@ func awaitAuditRecord(p *pairtest.Pair, node membership.Node, message, method st
 }
 
 // interruptCommand sends signal to a command once node has started method, and returns the ended command.
-func interruptCommand(t *testing.T, p *pairtest.Pair, node membership.Node, signal syscall.Signal, method string, arguments ...string) *pairtest.Command {
+func interruptCommand(t *testing.T, p *pairtest.Pair, node block.NodeID, signal syscall.Signal, method string, arguments ...string) *pairtest.Command {
 	command := p.StartCommand(node, arguments...)
 	awaitAuditRecord(p, node, "command started", method)
 	require.NoError(t, command.Process.Signal(signal))

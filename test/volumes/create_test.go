@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
@@ -75,7 +75,7 @@ func TestChangesWhileDegraded(t *testing.T) {
 
 // killDuring kills faultyNode once the command has put the volume's new size into faultyNode's catalog,
 // and returns the primary after the restart.
-func killDuring(p *pairtest.Pair, faultyNode membership.Node, name string, size int64, arguments ...string) membership.Node {
+func killDuring(p *pairtest.Pair, faultyNode block.NodeID, name string, size int64, arguments ...string) block.NodeID {
 	command := p.StartCommand(p.AwaitInSync(), arguments...)
 	p.WaitUntil("the command has begun", func() bool { return findVolume(p, faultyNode, name).Size == size })
 	primary := p.RestartNodes(syscall.SIGKILL, faultyNode)
@@ -92,7 +92,7 @@ func TestOldBytesAreNeverExposed(t *testing.T) {
 	create := []string{"volume", "create", "tenant", "--if-not-exists", "--size", "64M", "--path-a", paths[nodeA], "--path-b", paths[nodeB]}
 	grow := []string{"volume", "resize", "tenant", "--size", "128M"}
 	for _, faultyNode := range pairtest.Nodes {
-		var primary membership.Node
+		var primary block.NodeID
 		for index, arguments := range [][]string{create, grow} {
 			primary = killDuring(p, faultyNode, "tenant", int64(index+1)*size/2, arguments...)
 			if readySize := findVolume(p, primary, "tenant").ReadySize; readySize > 0 {
@@ -119,7 +119,7 @@ func TestGrowUnderLoad(t *testing.T) {
 	p.RunCommand(nodeA, 0, "volume", "create", "vm01", "--size", "16M")
 	stopLoad := p.StartLoad(2, "--touched", "8MiB", "--rate", "500")
 	size := int64(imageSize)
-	for _, faultyNode := range []membership.Node{nodeB, nodeA} {
+	for _, faultyNode := range []block.NodeID{nodeB, nodeA} {
 		for _, name := range []string{"vm00", "vm01"} {
 			size += imageSize
 			grow := []string{"volume", "resize", name, "--size", strconv.FormatInt(size, 10)}
@@ -216,7 +216,7 @@ func TestBlankReplacementNode(t *testing.T) {
 	for _, name := range []string{"vm00", "thick"} {
 		p.WriteVolume(nodeA, name, imageSize, data)
 	}
-	for _, node := range []membership.Node{nodeB, nodeA} {
+	for _, node := range []block.NodeID{nodeB, nodeA} {
 		p.StopNodes(syscall.SIGKILL, node)
 		require.NoError(t, os.RemoveAll(p.GetPath(node, "metadata")))
 		require.NoError(t, os.RemoveAll(p.GetPath(node, "volumes")))

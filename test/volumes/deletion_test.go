@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
@@ -64,7 +64,7 @@ func TestGrowthErasesNoDataUntilAccepted(t *testing.T) {
 	}
 }
 
-func requireAllocated(t *testing.T, p *pairtest.Pair, node membership.Node, name string, size int64) {
+func requireAllocated(t *testing.T, p *pairtest.Pair, node block.NodeID, name string, size int64) {
 	t.Helper()
 	p.AwaitInSync()
 	require.GreaterOrEqual(t, getAllocatedBytes(t, p.GetImagePath(node, name)), size)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
@@ -157,7 +157,7 @@ func TestImageOfRunningQEMUIsRefused(t *testing.T) {
 	paths := [2]string{createFile(t, make([]byte, imageSize)), createDevice(t, data)}
 	p := pairtest.Start(t, 0, 0)
 	adopt := []string{"volume", "adopt", "old", "--path-a", paths[nodeA], "--path-b", paths[nodeB]}
-	for _, node := range []membership.Node{nodeA, nodeB} {
+	for _, node := range []block.NodeID{nodeA, nodeB} {
 		qemu := exec.CommandContext(t.Context(), "qemu-io", "-f", "raw", paths[node])
 		input, err := qemu.StdinPipe()
 		require.NoError(t, err)

@@ -7,15 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
-	"twindisk/internal/guest/client"
-	"twindisk/internal/membership"
-	"twindisk/internal/metrics"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/metrics"
+	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
 )
 
-func getStatistics(t *testing.T, p *pairtest.Pair, node membership.Node) []admin.VolumeStatistics {
+func getStatistics(t *testing.T, p *pairtest.Pair, node block.NodeID) []admin.VolumeStatistics {
 	volumes, err := p.GetService(node).GetStatistics(t.Context())
 	require.NoError(t, err)
 	return volumes

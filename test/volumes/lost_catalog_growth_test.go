@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
 )
 
@@ -39,7 +39,7 @@ func TestLostCatalogKeepsGrowthThatPeerMissed(t *testing.T) {
 	awaitProblem(p, nodeB, "discard-local-writes")
 	p.RunCommand(nodeB, 0, "rejoin", "--discard-local-writes", "--yes")
 	p.AwaitInSync()
-	requireGrownVolumes := func(node membership.Node) {
+	requireGrownVolumes := func(node block.NodeID) {
 		for _, name := range names {
 			require.EqualValues(t, 2*imageSize, findVolume(p, node, name).ReadySize, "volume %s on node %s", name, node)
 			p.RequireContent(node, name, 0, data)

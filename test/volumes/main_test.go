@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 	"twindisk/test/pairtest"
 )
 
@@ -43,7 +43,7 @@ func createDevice(t *testing.T, content []byte) string {
 }
 
 // findVolume returns a zero value if node lacks the volume.
-func findVolume(p *pairtest.Pair, node membership.Node, name string) admin.Volume {
+func findVolume(p *pairtest.Pair, node block.NodeID, name string) admin.Volume {
 	volumes := p.GetStatus(node).Volumes
 	if index := slices.IndexFunc(volumes, func(volume admin.Volume) bool { return volume.Name == name }); index >= 0 {
 		return volumes[index]

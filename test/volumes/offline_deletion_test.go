@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
+	"twindisk/internal/control/admin"
 )
 
 func TestOfflineVolumeOfRunningVMIsNotDeleted(t *testing.T) {

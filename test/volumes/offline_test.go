@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
+	"twindisk/internal/control/admin"
 	"twindisk/test/pairtest"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/divergence"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/pairtest"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/pairtest"
 )
 
@@ -42,12 +42,12 @@ func TestRestoredDeviceIsResyncedBeforeItCounts(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		signal       syscall.Signal
-		stoppedNodes []membership.Node
+		stoppedNodes []block.NodeID
 	}{
-		"crashed secondary": {syscall.SIGKILL, []membership.Node{nodeB}},
-		"crashed primary":   {syscall.SIGKILL, []membership.Node{nodeA}},
-		"stopped secondary": {syscall.SIGTERM, []membership.Node{nodeB}},
-		"stopped pair":      {syscall.SIGTERM, []membership.Node{nodeA, nodeB}},
+		"crashed secondary": {syscall.SIGKILL, []block.NodeID{nodeB}},
+		"crashed primary":   {syscall.SIGKILL, []block.NodeID{nodeA}},
+		"stopped secondary": {syscall.SIGTERM, []block.NodeID{nodeB}},
+		"stopped pair":      {syscall.SIGTERM, []block.NodeID{nodeA, nodeB}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 
-func awaitProblem(p *pairtest.Pair, node membership.Node, phrase string) {
+func awaitProblem(p *pairtest.Pair, node block.NodeID, phrase string) {
 	p.WaitUntil("a problem contains: "+phrase, func() bool { return strings.Contains(strings.Join(p.GetStatus(node).Problems, "\n"), phrase) })
 }
 

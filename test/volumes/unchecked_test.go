@@ -10,15 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/pairtest"
 )
 
 var imageKinds = map[string]func(*testing.T, []byte) string{"file": createFile, "device": createDevice}
 
-func awaitStatusCheck(p *pairtest.Pair, node membership.Node) {
+func awaitStatusCheck(p *pairtest.Pair, node block.NodeID) {
 	p.WaitUntil("the status check succeeds", func() bool { return p.StartCommand(node, "status", "--check").AwaitExitCode() == 0 })
 }
 
@@ -26,18 +25,18 @@ func awaitStatusCheck(p *pairtest.Pair, node membership.Node) {
 func TestPartialRestoreIsRepairedBeforeStatusCheckSucceeds(t *testing.T) {
 	t.Parallel()
 	const staleOffset, staleLength, hotBlockCount = 9 << 20, 256 << 10, 64
-	restores := map[string]func(p *pairtest.Pair, node membership.Node, restore func()){
-		"after a clean stop": func(p *pairtest.Pair, node membership.Node, restore func()) {
+	restores := map[string]func(p *pairtest.Pair, node block.NodeID, restore func()){
+		"after a clean stop": func(p *pairtest.Pair, node block.NodeID, restore func()) {
 			p.StopNodes(syscall.SIGTERM, node)
 			restore()
 			p.StartNodes(node)
 		},
-		"after a crash of both nodes": func(p *pairtest.Pair, _ membership.Node, restore func()) {
+		"after a crash of both nodes": func(p *pairtest.Pair, _ block.NodeID, restore func()) {
 			p.KillNodes(pairtest.Nodes...)
 			restore()
 			p.StartNodes(pairtest.Nodes...)
 		},
-		"under the running daemon": func(p *pairtest.Pair, _ membership.Node, restore func()) {
+		"under the running daemon": func(p *pairtest.Pair, _ block.NodeID, restore func()) {
 			restore()
 			p.RunScan(nodeA, 1, "verify", "run", "old", "--offset", fmt.Sprint(staleOffset), "--length", "4K")
 		},

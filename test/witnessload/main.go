@@ -18,11 +18,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/provision"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 	"twindisk/internal/witness"
 )
 
@@ -101,7 +102,7 @@ func createPair(ctx context.Context, fleet provision.Fleet, name string, address
 	if err := fleet.CreatePair(provision.PairOptions{Name: name, Addresses: addresses}); err != nil {
 		return nil, err
 	}
-	settings, err := config.LoadNode(fleet.NodeConfigPath(name, membership.NodeA))
+	settings, err := config.LoadNode(fleet.NodeConfigPath(name, block.NodeA))
 	if err != nil {
 		return nil, err
 	}
@@ -128,8 +129,8 @@ func (p *simulatedPair) publishPeriodically(ctx context.Context, failureCount *a
 	time.Sleep(rand.N(witness.StatusInterval))
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		if errors.Join(
-			p.client.PublishStatus(admin.Status{Node: membership.NodeA, Role: admin.Primary, State: admin.InSync, Serving: true, CanFailOver: true}),
-			p.client.PublishStatus(admin.Status{Node: membership.NodeB, Role: admin.Secondary, State: admin.InSync, CanFailOver: true}),
+			p.client.PublishStatus(admin.Status{Node: block.NodeA, Role: admin.Primary, State: admin.InSync, Serving: true, CanFailOver: true}),
+			p.client.PublishStatus(admin.Status{Node: block.NodeB, Role: admin.Secondary, State: admin.InSync, CanFailOver: true}),
 			p.client.PublishCheckpoints([2]membership.Checkpoint{{Disk: "disk-a", Number: number}, {Disk: "disk-b", Number: number}}),
 		) != nil {
 			failureCount.Add(1)

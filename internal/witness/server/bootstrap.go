@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 )
 
 // memberListPath is where etcd lists its members on the peer port.

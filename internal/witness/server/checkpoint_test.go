@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 	"twindisk/internal/witness"
 )
 

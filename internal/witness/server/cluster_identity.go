@@ -15,7 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 )
 
 // This file gives each first start of the witness its own etcd cluster ID. etcd derives that from the members' addresses and a token.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 	"twindisk/internal/witness/server"
 )
 

@@ -9,7 +9,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
-	"twindisk/internal/logging"
+	"twindisk/internal/base/logging"
 )
 
 func newEtcdLogger(level slog.Level) *zap.Logger {

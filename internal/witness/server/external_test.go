@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 	"twindisk/internal/witness"
 )
 

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/pki"
+	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness"
 )
 

@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 	"twindisk/internal/witness"
 )
 

@@ -15,9 +15,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/pki"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness"
 	"twindisk/internal/witness/server"
 )
@@ -147,7 +148,7 @@ func TestRecordOfFormat1IsMigratedAndReplaced(t *testing.T) {
 	client := w.dial(w.createPair("pair1"), "pair1")
 	w.putAsOperator("/twindisk/pairs/pair1/state/record",
 		`{"version":1,"value":{"pair_id":"id","term":7,"primary":"b","degraded":true,"disks":["x","y"],"tenure":6,"forced_term":0}}`)
-	expected := membership.Record{PairID: "id", Term: 7, Primary: membership.NodeB, Degraded: true, Disks: [2]string{"x", "y"}, PromotionTerm: 6}
+	expected := membership.Record{PairID: "id", Term: 7, Primary: block.NodeB, Degraded: true, Disks: [2]string{"x", "y"}, PromotionTerm: 6}
 	require.Equal(t, expected, w.read(client).Record)
 	require.Equal(t, firstRecord, w.swap(client, expected, firstRecord).Record)
 

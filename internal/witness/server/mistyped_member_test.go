@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 )
 
 func TestMemberWithMistypedAddressIsRefusedOrRemoved(t *testing.T) {

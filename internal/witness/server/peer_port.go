@@ -17,7 +17,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"twindisk/internal/config"
+	"twindisk/internal/daemon/config"
 )
 
 // maxMemberConnectionCount bounds the connections and the dials to one other member.

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/provision"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 )
 
 // listenWithFullBacklog returns an address for which the kernel drops each SYN, as the network does for a dead host.

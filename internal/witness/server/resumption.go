@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/store"
+	"twindisk/internal/platform/store"
 )
 
 // This file lets a witness with one member keep its incarnation ID when only its process restarts. The run directory,

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/control/membership"
 )
 
 // removeVolatileState does to the run directory of a stopped member what a reboot does.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/provision"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 )
 
 // createMembers returns three members without etcd. Each answers the others once its serve function runs.

@@ -26,8 +26,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
 
-	"twindisk/internal/config"
-	"twindisk/internal/pki"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness"
 )
 

@@ -22,12 +22,13 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/cluster"
-	"twindisk/internal/config"
-	"twindisk/internal/membership"
-	"twindisk/internal/pki"
-	"twindisk/internal/provision"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/tools/cluster"
+	"twindisk/internal/tools/provision"
 	"twindisk/internal/witness"
 	"twindisk/internal/witness/server"
 )
@@ -76,7 +77,7 @@ func (w *testWitness) startMember(index int) {
 
 func (w *testWitness) createPair(pair string) config.WitnessClient {
 	require.NoError(w, w.fleet.CreatePair(provision.PairOptions{Name: pair, Addresses: [2]string{"127.0.0.1", "127.0.0.2"}}))
-	settings, err := config.LoadNode(w.fleet.NodeConfigPath(pair, membership.NodeA))
+	settings, err := config.LoadNode(w.fleet.NodeConfigPath(pair, block.NodeA))
 	require.NoError(w, err)
 	return settings.Witness
 }
@@ -164,7 +165,7 @@ func TestRecreatedWitnessComparesWholeRecord(t *testing.T) {
 	require.NoError(t, os.RemoveAll(w.members[0].DataDirectory))
 	w.startMember(0)
 	require.Zero(t, w.swap(client, firstRecord, membership.Record{Term: 2}).Record)
-	recreated := membership.Record{Term: firstRecord.Term, Primary: membership.NodeB}
+	recreated := membership.Record{Term: firstRecord.Term, Primary: block.NodeB}
 	w.swap(client, membership.Record{}, recreated)
 	require.Equal(t, recreated, w.swap(client, firstRecord, membership.Record{Term: 2}).Record)
 }
@@ -173,8 +174,8 @@ func TestPublicationsReachNodeAndOperator(t *testing.T) {
 	w := startWitness(t, 1)
 	client, operator := w.dial(w.createPair("pair1"), "pair1"), w.dialOperator()
 	checkpoint := membership.Checkpoint{Disk: "disk-b", Number: 7}
-	w.retryUntilSuccess(func() error { return client.PublishCheckpoints([2]membership.Checkpoint{membership.NodeB: checkpoint}) })
-	w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: membership.NodeB, Term: 4}) })
+	w.retryUntilSuccess(func() error { return client.PublishCheckpoints([2]membership.Checkpoint{block.NodeB: checkpoint}) })
+	w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: block.NodeB, Term: 4}) })
 	require.Equal(t, [2]membership.Checkpoint{{}, checkpoint}, w.swap(client, membership.Record{}, firstRecord).Checkpoints)
 	require.NoError(t, operator.RegisterPair(t.Context(), "pair10"))
 	require.NoError(t, operator.RegisterPair(t.Context(), "pair10"))
@@ -183,8 +184,8 @@ func TestPublicationsReachNodeAndOperator(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
 	require.Equal(t, firstRecord, entries[0].Record)
-	require.Nil(t, entries[0].Summaries[membership.NodeA])
-	require.EqualValues(t, 4, entries[0].Summaries[membership.NodeB].Term)
+	require.Nil(t, entries[0].Summaries[block.NodeA])
+	require.EqualValues(t, 4, entries[0].Summaries[block.NodeB].Term)
 	require.Equal(t, witness.PairEntry{Pair: "pair10"}, entries[1])
 }
 
@@ -233,14 +234,14 @@ func TestRemovedPairIsRefusedUntilRegistered(t *testing.T) {
 func TestSilenceCheckDetectsOnlyNewReports(t *testing.T) {
 	w := startWitness(t, 1)
 	client, operator := w.dial(w.createPair("pair10"), "pair10"), w.dialOperator()
-	w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: membership.NodeA}) })
+	w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: block.NodeA}) })
 	require.NoError(t, operator.CheckSilence(t.Context(), "pair10", 0))
 
 	var publisher sync.WaitGroup
 	t.Cleanup(publisher.Wait)
 	publisher.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-			_ = client.PublishStatus(admin.Status{Node: membership.NodeB}) // The next iteration repeats a failed call.
+			_ = client.PublishStatus(admin.Status{Node: block.NodeB}) // The next iteration repeats a failed call.
 		}
 	})
 	var err error

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/metadata"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/storage/metadata"
 )
 
 func TestLargestVolumeListIsPublished(t *testing.T) {

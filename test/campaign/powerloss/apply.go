@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strings"
 
-	"twindisk/internal/block"
-	"twindisk/internal/config"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
 )
 
 // Loss describes the result of Apply.

@@ -14,9 +14,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"twindisk/internal/config"
-	"twindisk/internal/eventloop"
-	"twindisk/internal/store"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/store"
 )
 
 // GetDirectory returns where node saves old content. It is part of the node's disk.

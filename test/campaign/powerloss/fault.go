@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/config"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/store"
 )
 
 // FaultKind is a way in which a running node's disk misbehaves.

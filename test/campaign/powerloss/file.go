@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/eventloop"
-	"twindisk/internal/store"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/platform/store"
 )
 
 const (

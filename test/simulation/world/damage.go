@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"twindisk/internal/block"
+	"twindisk/internal/base/block"
 )
 
 // This file changes whole files, as a program other than the node would. Each change is durable.

@@ -6,10 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
-	"twindisk/internal/transport"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/platform/transport"
 	"twindisk/test/simulation/world"
 )
 
@@ -23,7 +22,7 @@ func TestRedirectedWritesSucceed(t *testing.T) {
 
 func TestFileDamage(t *testing.T) {
 	w, _ := startWorld(1)
-	disk := w.Hosts[membership.NodeB].Disk
+	disk := w.Hosts[block.NodeB].Disk
 	disk.SetBlock("one", 0, fillBlocks(1, 1))
 	disk.SetBlock("one", 1, fillBlocks(1, 1))
 	disk.SetBlock("two", 3, fillBlocks(2, 1))
@@ -46,7 +45,7 @@ func TestFileDamage(t *testing.T) {
 
 func TestCloneHasOwnDiskAndCannotReachPeer(t *testing.T) {
 	w, node := startWorld(1)
-	startNode(w, membership.NodeB).process.Network().Accept(func(transport.ConnectionHeader, transport.Connection) {})
+	startNode(w, block.NodeB).process.Network().Accept(func(transport.ConnectionHeader, transport.Connection) {})
 	host := node.process.Host
 	host.Disk.SetBlock(imagePath, 0, fillBlocks(1, 1))
 	clone := host.Clone()

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 )
 
 // DiskFaults selects the errors of a Disk. The rates are probabilities per operation.

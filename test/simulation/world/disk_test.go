@@ -9,9 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -85,7 +84,7 @@ func TestCrashKeepsCompletedWritesAndSomeInFlight(t *testing.T) {
 		require.NoError(t, node.execute(t, newWrite(0, 1)))
 		node.run(t, func() { node.openFile(t).Submit(newWrite(0, 2)) })
 		node.process.Crash()
-		require.NoError(t, startNode(node.world, membership.NodeA).execute(t, &store.Op{Kind: store.Sync}))
+		require.NoError(t, startNode(node.world, block.NodeA).execute(t, &store.Op{Kind: store.Sync}))
 		disk := node.process.Host.Disk
 		require.Equal(t, disk.GetCurrentBlock(imagePath, 0), disk.GetDurableBlock(imagePath, 0))
 	}))
@@ -173,7 +172,7 @@ func TestRestoreAndWipe(t *testing.T) {
 
 	node.process.Crash()
 	disk.Restore(snapshot)
-	node = startNode(w, membership.NodeA)
+	node = startNode(w, block.NodeA)
 	content, err := node.process.FileSystem().ReadFile("state")
 	require.NoError(t, err)
 	require.Equal(t, expected, content)
@@ -181,7 +180,7 @@ func TestRestoreAndWipe(t *testing.T) {
 
 	node.process.Crash()
 	disk.Wipe()
-	node = startNode(w, membership.NodeA)
+	node = startNode(w, block.NodeA)
 	_, err = node.process.FileSystem().Open(imagePath, false, node.executor)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }

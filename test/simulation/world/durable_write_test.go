@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/store"
+	"twindisk/internal/platform/store"
 )
 
 func newDurableWrite(index int64, value byte) *store.Op {

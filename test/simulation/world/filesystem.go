@@ -9,9 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/eventloop"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/platform/store"
 )
 
 // fileSystem implements store.FileSystem.

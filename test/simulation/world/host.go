@@ -4,14 +4,14 @@ import (
 	"fmt"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 const partsPerMillion = 1_000_000
 
 // Host is one server. It runs at most one Process at a time.
 type Host struct {
-	Node membership.Node
+	Node block.NodeID
 	Disk *Disk
 	// OnProcessEnd and OnPowerLoss, if set, follow the effects of those events on the disk.
 	OnProcessEnd, OnPowerLoss func()
@@ -29,7 +29,7 @@ type Host struct {
 	volatileRegions map[string][]byte
 }
 
-func newHost(w *World, node membership.Node) *Host {
+func newHost(w *World, node block.NodeID) *Host {
 	host := &Host{world: w, Node: node}
 	host.Disk = &Disk{world: w, host: host, files: map[string]*inode{}}
 	host.PowerOn()

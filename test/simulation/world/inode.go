@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"twindisk/internal/block"
-	"twindisk/internal/rangeset"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
 )
 
 // blockData is the content of a block. It is immutable, so snapshots share it. A

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/membership"
-	"twindisk/internal/transport"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/transport"
 )
 
 // Network is the link between the two hosts. It does not carry witness traffic.
@@ -33,28 +33,28 @@ type Network struct {
 // Cut stops traffic in both directions. Connections stay open, and their data
 // arrives in order after Heal.
 func (n *Network) Cut() {
-	n.CutFrom(membership.NodeA)
-	n.CutFrom(membership.NodeB)
+	n.CutFrom(block.NodeA)
+	n.CutFrom(block.NodeB)
 }
 
 // CutFrom stops the traffic that sender sends. Neither node can connect meanwhile.
-func (n *Network) CutFrom(sender membership.Node) {
+func (n *Network) CutFrom(sender block.NodeID) {
 	n.world.Tracef("network: cut from %s", sender)
 	n.isCut[sender] = true
 }
 
 // IsCutFrom reports whether CutFrom is in effect for sender.
-func (n *Network) IsCutFrom(sender membership.Node) bool { return n.isCut[sender] }
+func (n *Network) IsCutFrom(sender block.NodeID) bool { return n.isCut[sender] }
 
 // CutControlFrom stops what sender sends on established control connections only, as TCP's
 // retransmission backoff does on a saturated link.
-func (n *Network) CutControlFrom(sender membership.Node) {
+func (n *Network) CutControlFrom(sender block.NodeID) {
 	n.world.Tracef("network: control connection cut from %s", sender)
 	n.isControlCut[sender] = true
 }
 
 // CutLinkFrom stops what sender sends on the volumes' established connections only, as a switch that drops large frames does.
-func (n *Network) CutLinkFrom(sender membership.Node) {
+func (n *Network) CutLinkFrom(sender block.NodeID) {
 	n.world.Tracef("network: link cut from %s", sender)
 	n.isLinkCut[sender] = true
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/membership"
-	"twindisk/internal/transport"
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/transport"
 	"twindisk/test/simulation/world"
 )
 
@@ -39,7 +39,7 @@ func (e *testEnd) readAll() {
 func (e *testEnd) write(t *testing.T, data string) { e.run(t, func() { e.stream.Write([]byte(data)) }) }
 
 func connectNodes(t testing.TB, w *world.World, volume uint64) [2]*testEnd {
-	a, b := &testEnd{testNode: startNode(w, membership.NodeA)}, &testEnd{testNode: startNode(w, membership.NodeB)}
+	a, b := &testEnd{testNode: startNode(w, block.NodeA)}, &testEnd{testNode: startNode(w, block.NodeB)}
 	expected := transport.ConnectionHeader{ControlID: 5, LinkID: volume}
 	b.process.Network().Accept(func(header transport.ConnectionHeader, connection transport.Connection) {
 		require.Equal(t, expected, header)
@@ -63,7 +63,7 @@ func runWithConnection(t *testing.T, volume uint64, scenario func(w *world.World
 
 func TestOneWayCutDelaysDataInOrder(t *testing.T) {
 	runWithConnection(t, 1, func(w *world.World, a, b *testEnd) {
-		w.Network.CutFrom(membership.NodeA)
+		w.Network.CutFrom(block.NodeA)
 		a.write(t, "first ")
 		b.write(t, "reply")
 		w.RunFor(time.Second)
@@ -113,12 +113,12 @@ func TestDialErrors(t *testing.T) {
 		return result
 	}
 	require.ErrorIs(t, dial(), transport.ErrRefused)
-	w.Network.CutFrom(membership.NodeB)
+	w.Network.CutFrom(block.NodeB)
 	require.ErrorIs(t, dial(), os.ErrDeadlineExceeded)
 	w.Network.Heal()
-	w.Hosts[membership.NodeB].StartProcess().Pause()
+	w.Hosts[block.NodeB].StartProcess().Pause()
 	require.ErrorIs(t, dial(), os.ErrDeadlineExceeded)
-	w.Hosts[membership.NodeB].PowerOff()
+	w.Hosts[block.NodeB].PowerOff()
 	require.ErrorIs(t, dial(), os.ErrDeadlineExceeded)
 }
 

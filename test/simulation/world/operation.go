@@ -8,9 +8,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/rangeset"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/platform/store"
 )
 
 var kindNames = map[store.Kind]string{

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
-	"twindisk/internal/transport"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/platform/transport"
 )
 
 // errProcessDead is what the remainder of a function gets from its blocking calls

@@ -7,8 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/eventloop"
-	"twindisk/internal/transport"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/platform/transport"
 )
 
 // endpoint is one end of a connection. It implements transport.Connection and transport.Stream.

@@ -1,7 +1,7 @@
 package world
 
 import (
-	"twindisk/internal/store"
+	"twindisk/internal/platform/store"
 )
 
 // volatileStore implements store.VolatileStore. A power loss empties it.

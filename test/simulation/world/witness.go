@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
 )
 
 // ErrWitnessUnavailable is the error of every failed witness call, whether or not
@@ -36,7 +37,7 @@ type Witness struct {
 	// ExtraDelay is added to the duration of each call.
 	ExtraDelay time.Duration
 	// OnSwap, if set, follows each swap that changes the record.
-	OnSwap func(sender membership.Node, previous, next membership.Record)
+	OnSwap func(sender block.NodeID, previous, next membership.Record)
 	// OnWrite, if set, follows each write that changes the content. sentAt is the time of its call.
 	OnWrite func(sentAt time.Duration, previous, next membership.Snapshot)
 	// OnDataLoss, if set, follows a restore or a wipe that changes the content.
@@ -86,7 +87,7 @@ func (t *Witness) SetDown(isDown bool) {
 }
 
 // SetReachable cuts or heals the path between node and the witness.
-func (t *Witness) SetReachable(node membership.Node, isReachable bool) {
+func (t *Witness) SetReachable(node block.NodeID, isReachable bool) {
 	t.world.Tracef("witness: reachable from %s: %t", node, isReachable)
 	t.isUnreachable[node] = !isReachable
 }

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
 	"twindisk/test/simulation/world"
 )
 
@@ -16,7 +17,7 @@ func TestSwapComparesRecordLeaseAndIncarnation(t *testing.T) {
 	w, node := startWorld(1)
 	client := node.process.Witness()
 	checkpoint := membership.Checkpoint{Disk: "disk", Number: 3}
-	require.NoError(t, client.PublishCheckpoints([2]membership.Checkpoint{membership.NodeB: checkpoint}))
+	require.NoError(t, client.PublishCheckpoints([2]membership.Checkpoint{block.NodeB: checkpoint}))
 	empty, lease := w.Witness.GetSnapshot(), membership.Lease{RenewedAt: time.Second}
 	expected := empty
 	expected.Record, expected.Lease = firstRecord, lease
@@ -26,7 +27,7 @@ func TestSwapComparesRecordLeaseAndIncarnation(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, snapshot)
 	}
-	require.Equal(t, checkpoint, expected.Checkpoints[membership.NodeB])
+	require.Equal(t, checkpoint, expected.Checkpoints[block.NodeB])
 	w.Witness.Wipe()
 	snapshot, err := client.Swap(empty, firstRecord, lease)
 	require.NoError(t, err)
@@ -56,8 +57,8 @@ func TestFailedSwapMayTakeEffect(t *testing.T) {
 
 func TestReachabilityIsPerHost(t *testing.T) {
 	w, a := startWorld(1)
-	b := startNode(w, membership.NodeB)
-	w.Witness.SetReachable(membership.NodeA, false)
+	b := startNode(w, block.NodeB)
+	w.Witness.SetReachable(block.NodeA, false)
 	_, err := a.process.Witness().Read()
 	require.ErrorIs(t, err, world.ErrWitnessUnavailable)
 	_, err = b.process.Witness().Read()

@@ -16,12 +16,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"twindisk/internal/membership"
+	"twindisk/internal/base/block"
 )
 
 // World is one simulated pair with its environment.
 type World struct {
-	// Hosts is indexed by membership.Node. Both are powered on, with no process.
+	// Hosts is indexed by block.NodeID. Both are powered on, with no process.
 	Hosts   [2]*Host
 	Network *Network
 	Witness *Witness
@@ -56,7 +56,7 @@ func New(seed uint64, config Config) *World {
 	w.Witness = &Witness{world: w}
 	w.Witness.Wipe()
 	for index := range w.Hosts {
-		w.Hosts[index] = newHost(w, membership.Node(index)) //nolint:gosec // index is 0 or 1.
+		w.Hosts[index] = newHost(w, block.NodeID(index)) //nolint:gosec // index is 0 or 1.
 	}
 	return w
 }

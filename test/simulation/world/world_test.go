@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/eventloop"
-	"twindisk/internal/membership"
-	"twindisk/internal/store"
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -25,14 +25,14 @@ type testNode struct {
 
 var _ eventloop.Executor = (*world.Executor)(nil)
 
-func startNode(w *world.World, node membership.Node) *testNode {
+func startNode(w *world.World, node block.NodeID) *testNode {
 	process := w.Hosts[node].StartProcess()
 	return &testNode{world: w, process: process, executor: process.NewExecutor()}
 }
 
 func startWorld(seed uint64) (*world.World, *testNode) {
 	w := world.New(seed, world.DefaultConfig())
-	return w, startNode(w, membership.NodeA)
+	return w, startNode(w, block.NodeA)
 }
 
 // run runs the world until callback has run on the node's executor.
@@ -79,7 +79,7 @@ func TestTimersFollowTheDriftingClock(t *testing.T) {
 		config := world.DefaultConfig()
 		config.MaxDriftPPM, config.SchedulingDelay = 50_000, world.Delay{}
 		w := world.New(seed, config)
-		executor := startNode(w, membership.NodeA).executor
+		executor := startNode(w, block.NodeA).executor
 		start := executor.Now()
 		executor.After(10*time.Second, func() {
 			require.GreaterOrEqual(t, executor.Now()-start, 10*time.Second)

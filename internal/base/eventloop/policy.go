@@ -1,0 +1,123 @@
+package eventloop
+
+import (
+	"math"
+	"time"
+
+	"twindisk/internal/base/cpu"
+)
+
+// Polling trades CPU time against latency. journal/design/scheduler.md has the measurements behind the values in this file.
+type Polling struct {
+	// While turns follow each other within DenseGap on average, a worker without work spins for up to SpinDuration.
+	DenseGap, SpinDuration time.Duration
+	// WorkerCapacity is the share of a core up to which a worker is loaded before a further one stays awake.
+	WorkerCapacity float64
+	// WakeLimit is the number of workers up to which bulk turns wake one.
+	WakeLimit int
+}
+
+// The presets of Polling.
+var (
+	BalancedPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: time.Millisecond, WorkerCapacity: 0.9, WakeLimit: 3}
+	// BalancedSecondaryPolling sleeps in the longer gaps between requests. If both nodes did, one request would wait for two wake-ups: see journal/design/cheaper-write.md.
+	BalancedSecondaryPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 100 * time.Microsecond, WorkerCapacity: 0.9, WakeLimit: 2}
+	// LowestLatencyPolling also spins under light load, and starts a second worker early.
+	LowestLatencyPolling = Polling{DenseGap: 500 * time.Microsecond, SpinDuration: 5 * time.Millisecond, WorkerCapacity: 0.4, WakeLimit: 3}
+	// NoPolling never spins.
+	NoPolling = Polling{DenseGap: 35 * time.Microsecond, WorkerCapacity: 0.9, WakeLimit: 2}
+)
+
+const (
+	// standbyDuration is how long a worker spins after a bulk turn, a transfer or a queue has needed it.
+	standbyDuration = 150 * time.Microsecond
+	// The mean gap covers about gapSampleCount turns, and the load loadSampleCount.
+	gapSampleCount, loadSampleCount = 64, 1024
+	// From a mean gap of idleGap, the worker sleeps without a CPU or a Go processor of its own.
+	idleGap = time.Millisecond
+)
+
+// policy decides how long each worker spins without work. The group's mutex guards it.
+type policy struct {
+	Polling
+	// isCrowded reports that spinning would take a CPU from a thread that has work.
+	isCrowded func() bool
+	// standbyDeadlines has an element for each CPU. The worker with that index spins until then, whatever the load.
+	standbyDeadlines []time.Duration
+
+	// startedAt is the latest start of a turn, and activeAt the latest start or end.
+	startedAt, activeAt time.Duration
+	// meanGap is the average time from activeAt to the start of a turn.
+	meanGap time.Duration
+	// These are averages over all turns. A duration divided by meanInterval, the time between two starts, is a load in cores.
+	meanSmallDuration, meanBulkDuration, meanInterval float64
+}
+
+func newPolicy(cpuCount int) policy {
+	return policy{
+		Polling: BalancedPolling, isCrowded: cpu.IsCrowded, standbyDeadlines: make([]time.Duration, cpuCount),
+		meanGap: idleGap, meanInterval: float64(maxQueueDelay),
+	}
+}
+
+func (p *policy) getMaxWorkerCount() int { return len(p.standbyDeadlines) }
+
+// addLoadSample limits sample, so that neither a preemption nor a pause outweighs the other turns.
+func addLoadSample(mean *float64, sample time.Duration) {
+	*mean += (float64(min(max(sample, 0), idleGap)) - *mean) / loadSampleCount
+}
+
+func (p *policy) recordTurnStart(now time.Duration) {
+	gap := min(max(now-p.activeAt, 0), gapSampleCount*idleGap)
+	p.meanGap += (gap - p.meanGap) / gapSampleCount
+	addLoadSample(&p.meanInterval, now-p.startedAt)
+	p.startedAt, p.activeAt = max(p.startedAt, now), max(p.activeAt, now)
+}
+
+func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
+	var bulkDuration time.Duration
+	if isBulk {
+		bulkDuration = duration
+	}
+	addLoadSample(&p.meanSmallDuration, duration-bulkDuration)
+	addLoadSample(&p.meanBulkDuration, bulkDuration)
+	p.activeAt = max(p.activeAt, now)
+}
+
+// countLoadedWorkers returns the number of workers that the average load needs. Below one core,
+// bulk turns count the less the rarer they are, because each then wakes a worker anyway.
+func (p *policy) countLoadedWorkers() int {
+	interval := max(p.meanInterval, 1)
+	smallLoad, bulkLoad := p.meanSmallDuration/interval, p.meanBulkDuration/interval
+	return max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/p.WorkerCapacity)))
+}
+
+// isStreaming reports that bulk turns take more than one core.
+func (p *policy) isStreaming() bool { return p.meanBulkDuration > p.meanInterval }
+
+// recordDemand makes the first workerCount workers spin for standbyDuration.
+func (p *policy) recordDemand(workerCount int, now time.Duration) {
+	for index := range min(workerCount, p.getMaxWorkerCount()) {
+		p.standbyDeadlines[index] = max(p.standbyDeadlines[index], now+standbyDuration)
+	}
+}
+
+func (p *policy) isDense() bool { return p.meanGap < p.DenseGap }
+
+// isIdle reports that events are too rare for their latency to be worth any CPU time.
+func (p *policy) isIdle() bool { return p.meanGap >= idleGap }
+
+func (p *policy) maySpin() bool {
+	return p.SpinDuration > 0 && p.getMaxWorkerCount() > 2 && !p.isCrowded()
+}
+
+// getSpinDeadline returns the time until which the worker with index spins if it has no work.
+func (p *policy) getSpinDeadline(index int) time.Duration {
+	switch {
+	case !p.maySpin() || index >= p.getMaxWorkerCount():
+		return 0
+	case p.isDense() && index < p.countLoadedWorkers():
+		return max(p.activeAt+p.SpinDuration, p.standbyDeadlines[index])
+	}
+	return p.standbyDeadlines[index]
+}

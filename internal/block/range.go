@@ -1,8 +1,0 @@
-package block
-
-import "twindisk/internal/rangeset"
-
-// FindBlocks returns the blocks that length bytes at offset touch.
-func FindBlocks(offset, length int64) rangeset.Range {
-	return rangeset.Between(offset/Size, (offset+length+Size-1)/Size)
-}

@@ -1,0 +1,257 @@
+// Package admin defines what an operator can ask of a running node, and the answers.
+package admin
+
+import (
+	"context"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
+)
+
+// Role is a node's role in its pair.
+type Role string
+
+// The roles of a node.
+const (
+	Primary   Role = "primary"
+	Secondary Role = "secondary"
+)
+
+// State is the health of a pair, as one node sees it.
+type State string
+
+// The states of a pair.
+const (
+	InSync    State = "in-sync"
+	Degraded  State = "degraded"
+	Resyncing State = "resyncing"
+	NoQuorum  State = "no-quorum"
+)
+
+// Status is a node's view of itself and its pair.
+type Status struct {
+	Pair  string       `json:"pair"`
+	Node  block.NodeID `json:"node"`
+	Role  Role         `json:"role"`
+	State State        `json:"state"`
+	Term  uint64       `json:"term"`
+	// Replica is the state of this node's copy of the volumes.
+	Replica membership.ReplicaState `json:"replica"`
+	// ListenAddress and PeerAddress are the node's settings.
+	ListenAddress string `json:"listen_address"`
+	PeerAddress   string `json:"peer_address"`
+	// RefusedVolumes names the volumes that only the peer has, and that this node could not create.
+	RefusedVolumes []string `json:"refused_volumes,omitempty"`
+	// Version is that of the running daemon.
+	Version string `json:"version"`
+	// Serving reports that this node accepts guest requests now.
+	Serving          bool `json:"serving"`
+	PeerConnected    bool `json:"peer_connected"`
+	WitnessReachable bool `json:"witness_reachable"`
+	// CanFailOver reports WouldTakeOver, and that the secondary has no unchecked image, no block awaits a comparison,
+	// and each unrepaired report names the primary as the damaged node.
+	CanFailOver bool `json:"can_fail_over"`
+	// WouldTakeOver reports that the secondary would take over if the primary died now, although reads of some blocks might then fail.
+	WouldTakeOver bool `json:"would_take_over"`
+	// Problems names each reason why it would not, with the way out.
+	Problems []string `json:"problems"`
+	// HasVMProblem means that one of Problems keeps a VM from running, now or after a failover.
+	HasVMProblem bool `json:"has_vm_problem"`
+	// IsStartingVMs means that this node has on_promote, and does not know that the primary has finished it.
+	IsStartingVMs bool `json:"is_starting_vms"`
+	// Warnings names what needs attention, but does not prevent a failover.
+	Warnings     []string      `json:"warnings"`
+	Certificates []Certificate `json:"certificates"`
+	// DirtyBytes is the amount of data that awaits resync.
+	DirtyBytes int64        `json:"dirty_bytes"`
+	Resync     ResyncStatus `json:"resync"`
+	Verify     VerifyStatus `json:"verify"`
+	// Unchecked has an element for each of this node and a connected peer that has unchecked images.
+	Unchecked []UncheckedImages `json:"unchecked"`
+	// DeferredVolumeCount counts the volumes with marked regions or unreadable blocks that await a comparison in the background.
+	DeferredVolumeCount int `json:"deferred_volume_count"`
+	// Divergences counts the stored reports, and UnrepairedDivergences those that are not settled.
+	Divergences           int `json:"divergence_count"`
+	UnrepairedDivergences int `json:"unrepaired_divergence_count"`
+	// UnacknowledgedDivergences counts the repaired and the accepted ranges that no operator has acknowledged.
+	UnacknowledgedDivergences int        `json:"unacknowledged_divergence_count"`
+	Space                     Space      `json:"space"`
+	Counters                  Counters   `json:"counters"`
+	PoolUsedBytes             int64      `json:"pool_used_bytes"`
+	PoolSizeBytes             int64      `json:"pool_size_bytes"`
+	Volumes                   []Volume   `json:"volumes"`
+	Snapshots                 []Snapshot `json:"snapshots"`
+}
+
+// IsChecking reports that some blocks may have only one good copy until a background scan has read them.
+func (s Status) IsChecking() bool { return len(s.Unchecked) > 0 || s.DeferredVolumeCount > 0 }
+
+// ResyncStatus describes the running resync, or else the last one.
+type ResyncStatus struct {
+	Running     bool    `json:"running"`
+	TotalBytes  int64   `json:"total_bytes"`
+	DoneBytes   int64   `json:"done_bytes"`
+	CopiedBytes int64   `json:"copied_bytes"`
+	ETASeconds  float64 `json:"eta_seconds"`
+}
+
+// UncheckedImages describes the images of one node that may lack writes, because they have yet to be read in full.
+type UncheckedImages struct {
+	Node        block.NodeID `json:"node"`
+	VolumeCount int          `json:"volume_count"`
+	// TotalBytes is the size of those volumes, and DoneBytes the part that was read. Both include holes.
+	TotalBytes int64 `json:"total_bytes"`
+	DoneBytes  int64 `json:"done_bytes"`
+}
+
+// VerifyStatus describes continuous verify.
+type VerifyStatus struct {
+	// OldestUncompared is a time since which every block has been compared, or reported as unverifiable.
+	OldestUncompared time.Time `json:"oldest_uncompared"`
+	PeriodSeconds    float64   `json:"period_seconds"`
+	// CycleTotalBytes and CycleDoneBytes give the position in the current cycle.
+	CycleTotalBytes int64 `json:"cycle_total_bytes"`
+	CycleDoneBytes  int64 `json:"cycle_done_bytes"`
+	// ReadBytes counts what verify has read from each disk since this process started.
+	ReadBytes int64 `json:"read_bytes"`
+	// UnverifiableBytes is the size of the ranges that cannot be compared, and Unverifiable lists the first few.
+	UnverifiableBytes int64                      `json:"unverifiable_bytes"`
+	Unverifiable      []divergence.Report        `json:"unverifiable,omitempty"`
+	Quarantine        divergence.QuarantineUsage `json:"quarantine"`
+}
+
+// Counters count events since this process started.
+type Counters struct {
+	DigestFailures int64 `json:"digest_failures"`
+	DiskErrors     int64 `json:"disk_errors"`
+	Reconnects     int64 `json:"reconnects"`
+	// DivergenceReports counts the reports that were more than a repeat, also where they have merged with stored ones.
+	DivergenceReports int64 `json:"divergence_reports"`
+}
+
+// Provisioning says how a volume's image is allocated.
+type Provisioning string
+
+// The kinds of Provisioning.
+const (
+	// Thick images are filled with zeros before use.
+	Thick Provisioning = "thick"
+	// Sparse images are allocated as guests write.
+	Sparse Provisioning = "sparse"
+	// Adopted images keep the content that they had on the primary.
+	Adopted Provisioning = "adopted"
+)
+
+// ImportMarkerSuffix makes the name of the volume that marked an unfinished import before format 4.
+const ImportMarkerSuffix = ".importing"
+
+// ImportExportSuffix makes the only NBD export name of a volume whose import is unfinished.
+const ImportExportSuffix = ":import"
+
+// VolumeSpec describes a volume to create.
+type VolumeSpec struct {
+	Name string `json:"name"`
+	// Size is in bytes, a multiple of 4 KiB. An adopted volume has its image's size.
+	Size         int64        `json:"size"`
+	Provisioning Provisioning `json:"provisioning"`
+	// Paths holds an existing file or block device for each node. An empty path
+	// stands for volumes/NAME.img in that node's data directory.
+	Paths [2]string `json:"paths"`
+	// IsImporting means that only the importer may use the volume, until FinishImport. Such a creation replaces an unfinished import of Name.
+	IsImporting bool `json:"is_importing,omitzero"`
+	// IfNotExists makes the creation succeed if a volume with this spec exists. It is never stored.
+	IfNotExists bool `json:"if_not_exists,omitzero"`
+}
+
+// Volume describes an existing volume.
+type Volume struct {
+	VolumeSpec
+	// ID differs between volumes that have had the same name.
+	ID uint64 `json:"id,string"`
+	// QualifiedName selects this volume, and no later one of its name, as a socket's or an NBD export's name.
+	QualifiedName string `json:"qualified_name"`
+	// IsNameReused means that a deleted volume had this name, so a VM must use QualifiedName.
+	IsNameReused bool `json:"name_reused"`
+	// ReadySize is the size that guests see. It is below Size while the rest is initialized.
+	ReadySize int64 `json:"ready_size"`
+	// AllocatedBytes is the space of this node's image, or 0 for a block device.
+	AllocatedBytes int64 `json:"allocated_bytes"`
+	// Attached reports that a vhost-user or NBD client uses the volume.
+	Attached    bool   `json:"attached"`
+	VhostSocket string `json:"vhost_socket"`
+	Limits      Limits `json:"limits"`
+}
+
+// Scope selects blocks. An empty Volume means all volumes, and a zero Length the rest of the volume.
+type Scope struct {
+	Volume string `json:"volume"`
+	Offset int64  `json:"offset"`
+	Length int64  `json:"length"`
+}
+
+// RepairSpec overwrites one node's copy of the blocks in Scope that the checksums cannot decide.
+type RepairSpec struct {
+	Scope
+	Source block.NodeID `json:"source"`
+	DryRun bool         `json:"dry_run"`
+	// AcceptsLoss includes the blocks without a good copy, which then read as Source's old or damaged content.
+	AcceptsLoss bool `json:"accepts_loss"`
+	// OverwritesUnreadable lets AcceptsLoss replace a copy that cannot be read, although it may be the only good one.
+	OverwritesUnreadable bool `json:"overwrites_unreadable,omitzero"`
+}
+
+// Progress is the position of a long operation, in bytes.
+type Progress struct {
+	Done  int64 `json:"done"`
+	Total int64 `json:"total"`
+}
+
+// ScanResult is the outcome of a verify run or a repair.
+type ScanResult struct {
+	Divergences []divergence.Report `json:"divergences"`
+	// CoveredBytes includes holes, but no unverifiable range; ReadBytes is what each node read from its disk.
+	CoveredBytes int64   `json:"covered_bytes"`
+	ReadBytes    int64   `json:"read_bytes"`
+	Seconds      float64 `json:"seconds"`
+}
+
+// Service is a running node. Its methods block, and any goroutine may call them.
+// Progress callbacks may run on any goroutine and must not block.
+type Service interface {
+	GetStatus(ctx context.Context) (Status, error)
+	// CreateVolume returns once the volume is ready. An existing name is an error, unless its creation is unfinished or spec has IfNotExists.
+	CreateVolume(ctx context.Context, spec VolumeSpec, progress func(Progress)) error
+	// FinishImport lets clients use the volume with id, which was created with IsImporting.
+	FinishImport(ctx context.Context, id uint64) error
+	// ResizeVolume grows a volume to size bytes.
+	ResizeVolume(ctx context.Context, name string, size int64, progress func(Progress)) error
+	// DeleteVolume refuses an attached volume. Deleting a missing volume succeeds.
+	DeleteVolume(ctx context.Context, name string) error
+	// SetVolumeLimits changes a volume's limits on both nodes.
+	SetVolumeLimits(ctx context.Context, change LimitChange) error
+	// GetStatistics returns the counters of the volumes that this node serves, sorted by name.
+	GetStatistics(ctx context.Context) ([]VolumeStatistics, error)
+	// CreateSnapshots fixes the volumes of spec at one instant.
+	CreateSnapshots(ctx context.Context, spec SnapshotSpec) ([]Snapshot, error)
+	// DeleteSnapshots disconnects the snapshots' clients, and returns the snapshots that existed.
+	DeleteSnapshots(ctx context.Context, spec SnapshotSpec) ([]Snapshot, error)
+	// RunVerify compares the copies within scope at full speed.
+	RunVerify(ctx context.Context, scope Scope, progress func(Progress)) (ScanResult, error)
+	// ListDivergences returns the stored reports.
+	ListDivergences(ctx context.Context) ([]divergence.Report, error)
+	Repair(ctx context.Context, spec RepairSpec, progress func(Progress)) (ScanResult, error)
+	// Acknowledge ends the warnings about repaired or accepted ranges and rebuilt disks, on both nodes.
+	Acknowledge(ctx context.Context) error
+	// StartVM runs on_promote for one VM on the primary, and returns the end of the hook's output.
+	StartVM(ctx context.Context, name string) (string, error)
+	// ExpectVMStop precedes `vms stop`. It ends any on_promote, and the attached VMs are then not started again.
+	ExpectVMStop(ctx context.Context) error
+	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
+	Switchover(ctx context.Context) error
+	// ForcePromote makes this node the sole primary, even if it lacks acknowledged writes.
+	ForcePromote(ctx context.Context) error
+	// DiscardLocalWrites lets a node rejoin, as a resync target, after its peer's forced promotion.
+	DiscardLocalWrites(ctx context.Context) error
+}

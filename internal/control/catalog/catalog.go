@@ -1,0 +1,273 @@
+// Package catalog keeps a pair's list of volumes, and makes a node's volumes and their files match it.
+//
+//	load.go       read the stored catalog, and open its volumes
+//	change.go     the operator's commands, on the primary
+//	protocol.go   the calls to the secondary, and the merge at each connection
+//	merge.go      the rules of that merge, as a pure function
+//	converge.go   create and resize local volumes
+//	unlisted_files.go tell a copy of a volume from the files of an unfinished creation
+//	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
+//	deletion.go   delete local volumes
+//	unlisted_deletion.go find the files of a deleted volume whose creation was interrupted
+//	image.go      find each image by its identity, and refuse a foreign one
+//	medium.go     refuse another disk that has an image's identity
+//	origin.go     notice that an adoption has lost its image
+//	image_read.go show the progress of reading such an image
+//	access.go     check the images without opening them
+//	space.go      refuse a thick volume that does not fit
+//
+// Three invariants protect data. Only a tombstone deletes a volume. A volume's files exist before the stored
+// catalog lists it, and are removed after its tombstone is durable. Guests see a new range only in a second
+// change, after every replica that the witness lists has stored the first.
+package catalog
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/control/peer"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/format4/logstate"
+	replicas "twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/format4/statefile"
+	"twindisk/internal/storage/imagecheck"
+	"twindisk/internal/storage/metadata"
+)
+
+// Entry describes one volume.
+type Entry = metadata.CatalogEntry
+
+// Volume is a local volume whose files are open. Its methods run on the control loop.
+type Volume interface {
+	// CreateReplica initializes the metadata of a volume of size bytes.
+	CreateReplica(t *task.Task, size int64, content replicas.Content) error
+	// AllocateImage fills the image of a volume that was just created with written zeros.
+	AllocateImage(t *task.Task) error
+	// OpenReplica loads the metadata of a volume of size bytes. It never writes the image.
+	OpenReplica(t *task.Task, size int64) error
+	// GetInitializedSize follows OpenReplica, and returns the size that guests may have seen according to the metadata.
+	GetInitializedSize(t *task.Task) int64
+	// HasAdoptedContent follows OpenReplica, and reports that the metadata shows a finished copy of the size bytes that the peer has adopted.
+	HasAdoptedContent(t *task.Task, size int64) bool
+	// IsUnused follows OpenReplica, and reports that the metadata has no history beyond a whole or interrupted CreateReplica.
+	IsUnused(t *task.Task) bool
+	// GetStage follows OpenReplica, and says whether the node has ever published the volume as a finished one.
+	GetStage(t *task.Task) logstate.Stage
+	// RunOnImage runs op, which must not change the image.
+	RunOnImage(t *task.Task, op *store.Op) error
+	// IsOffline reports that the image could not be opened, and that the node runs without it.
+	IsOffline() bool
+	// CompareImage follows OpenReplica, and reads the image until it is known to differ. It stores its position in doneBytes.
+	CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match
+	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
+	CompareNewestWrites(t *task.Task) imagecheck.Match
+	// ConfirmImage follows OpenReplica, and returns an error if the image's content may be another disk's. It stores its position in doneBytes.
+	ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error
+	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
+	RecoverReplica(t *task.Task, isReplaced bool) error
+	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.
+	PermitOverwrite(t *task.Task) error
+	// CompleteImage returns nil once the image durably holds the writes that only the log had.
+	CompleteImage(t *task.Task) error
+	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.
+	ResizeReplica(t *task.Task, size int64, isZeroed bool) error
+	// MarkIncomplete durably records that every block must be copied from the peer.
+	MarkIncomplete(t *task.Task) error
+	// Publish makes the node use the volume, and is repeated for each change of entry.
+	Publish(entry Entry)
+	// CloseReplica makes the node stop using the volume, and closes its files.
+	CloseReplica(t *task.Task) error
+}
+
+// Owner is the node that uses a Catalog. Its methods run on the control loop.
+type Owner interface {
+	// OpenFiles opens the files of entry, and returns the size of its image. It creates those that are missing, except a named image.
+	// It treats image.LookupErr as an error of opening the image.
+	OpenFiles(t *task.Task, entry Entry, image Image) (volume Volume, imageSize int64, err error)
+	// ListMetadataPaths returns every metadata file that the volume with id can have.
+	ListMetadataPaths(id uint64) []string
+	// ReadImageLocation returns the image and the size that the state file of the closed volume with id records.
+	ReadImageLocation(t *task.Task, id uint64) (_ statefile.ImageLocation, sizeBytes int64, err error)
+	// StoreSuperblock returns once the result of GetReference is durable.
+	StoreSuperblock(t *task.Task) error
+	GetTerm() uint64
+	// GetRecord returns the node's membership record. holdsLease means that the witness has confirmed it, and that it lists only this node.
+	GetRecord() (record membership.Record, holdsLease bool)
+	// IsPromoted reports that the node was promoted by force, and that its peer has not finished its rejoin.
+	IsPromoted() bool
+	// HasUnexaminedImages is membership.State.HasUnexaminedImages.
+	HasUnexaminedImages() bool
+	// RequireRejoin reports that such a node has found data of a volume. It then waits for an operator.
+	RequireRejoin()
+	// GetConnection returns the connection to the peer, or nil.
+	GetConnection() *peer.Connection
+	// FinishChange follows a command's change on this node and on a connected peer.
+	FinishChange(t *task.Task) error
+	// CheckVolumeHealth follows the opening or creation of volumes that guests may have used, before the catalog becomes trusted.
+	CheckVolumeHealth(t *task.Task)
+	// HandleSlowRead is repeated while the opening of a volume waits for the read of a whole image.
+	HandleSlowRead()
+	// HandleDeletion precedes the removal of a deleted volume's files.
+	HandleDeletion(entry Entry)
+	// RemoveFromQuarantine durably removes the saved bytes of the volumes that have had name.
+	RemoveFromQuarantine(t *task.Task, name string) error
+}
+
+// Options gives a Catalog its environment.
+type Options struct {
+	Self                               block.NodeID
+	MetadataDirectory, VolumeDirectory string
+	Owner                              Owner
+	// Lock is held while the list of volumes changes. The caller of a method holds it; a call from the peer takes it.
+	Lock      *task.Mutex
+	Scheduler *task.Scheduler
+	Registry  *peer.Registry
+	Files     store.FileSystem
+	// Stall measures the writes of the catalog file.
+	Stall  *store.StallMeter
+	Logger *slog.Logger
+	Random *rand.Rand
+}
+
+// Catalog is one node's catalog and open volumes. Only the control loop may use it.
+type Catalog struct {
+	Options
+	// file is the current state. Only what can be learned again, from the peer or the images, may be missing from the stored one.
+	file       metadata.CatalogFile
+	isStoreDue bool
+	reference  metadata.CatalogReference
+	// distrust is why file may lack changes that this node had stored. It keeps the stored file unchanged.
+	distrust error
+	volumes  map[uint64]Volume
+	// abandoned holds the volumes that were created and closed again, which the stored file may list, and the returning ones that were refused.
+	abandoned map[uint64]Entry
+	// hasMissingImage means that distrust is the result of AwaitPeer.
+	hasMissingImage bool
+	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
+	isSoleReplica bool
+	// peerCurrentIDs is applyRequest.CurrentIDs while that request is applied.
+	peerCurrentIDs []uint64
+	// returningSpaceErrors is the result of checkReturningVolumes for the latest merge.
+	returningSpaceErrors map[uint64]error
+	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
+	mergeErr error
+	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.
+	isCopiedStore bool
+	reads         []*imageRead
+	// usedAcceptances holds the paths of the markers that are yet to be removed.
+	usedAcceptances []string
+	// peerRemovals holds the names of the deleted volumes whose files the peer could not remove.
+	peerRemovals []string
+	// interruptionCount counts both nodes' calls of InterruptGrowthCheck.
+	interruptionCount int
+}
+
+// New returns a catalog that is usable after Load.
+func New(options Options) *Catalog {
+	c := &Catalog{Options: options, volumes: map[uint64]Volume{}, abandoned: map[uint64]Entry{}}
+	c.registerHandlers()
+	return c
+}
+
+// Find returns the entry of the volume with name.
+func (c *Catalog) Find(name string) (Entry, bool) { return c.file.Find(name) }
+
+// GetReference returns what the superblock must hold.
+func (c *Catalog) GetReference() metadata.CatalogReference { return c.reference }
+
+// HasVolume reports whether the catalog lists the volume with id.
+func (c *Catalog) HasVolume(id uint64) bool {
+	_, found := c.file.FindByID(id)
+	return found
+}
+
+// ListVolumeIDs returns the sorted IDs of the volumes that the catalog lists.
+func (c *Catalog) ListVolumeIDs() (ids []uint64) {
+	for _, entry := range c.file.Volumes {
+		ids = append(ids, entry.ID)
+	}
+	return ids
+}
+
+// ListDeletedIDs returns the sorted IDs of the volumes that have a tombstone.
+func (c *Catalog) ListDeletedIDs() (ids []uint64) {
+	for _, tombstone := range c.file.Tombstones {
+		ids = append(ids, tombstone.ID)
+	}
+	return ids
+}
+
+// ListRefusedNames returns the sorted names of the peer's volumes that this node could not create. Delete accepts them.
+func (c *Catalog) ListRefusedNames() (names []string) {
+	for _, entry := range c.abandoned {
+		if entry.ReadySize > 0 {
+			names = append(names, entry.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
+// serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.
+func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
+
+// ListProblems returns what keeps the node from serving.
+func (c *Catalog) ListProblems() (problems []string) {
+	if c.mergeErr != nil {
+		problems = strings.Split(c.mergeErr.Error(), "\n")
+	}
+	for _, read := range c.reads {
+		problems = append(problems, read.describe())
+	}
+	if c.IsTrusted() {
+		return problems
+	}
+	if c.hasMissingImage {
+		return append(problems, fmt.Sprintf("this node has opened no volume (%v): it rejoins once the image is back, or the primary has deleted that volume", c.distrust))
+	}
+	return append(problems, fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
+		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath()))
+}
+
+func (c *Catalog) getFilePath() string { return filepath.Join(c.MetadataDirectory, "catalog") }
+
+// storeFile makes next current, and durable if the catalog is trusted.
+func (c *Catalog) storeFile(t *task.Task, next metadata.CatalogFile) error {
+	if !c.IsTrusted() {
+		c.file, c.isStoreDue = next, true
+		return nil
+	}
+	return c.writeFile(t, next)
+}
+
+// writeFile makes next durable and current. After an error, either copy may hold it.
+func (c *Catalog) writeFile(t *task.Task, next metadata.CatalogFile) error {
+	defer c.Stall.End(c.Stall.Begin())
+	c.file.Sequence++
+	next.Sequence, c.isStoreDue = c.file.Sequence, true
+	if err := t.Offload(func() error { return next.Write(c.Files, c.getFilePath()) }); err != nil {
+		return fmt.Errorf("write the volume catalog: %w", err)
+	}
+	c.file, c.isStoreDue = next, false
+	c.reference = metadata.CatalogReference{StoreID: next.StoreID, MinGeneration: next.Generation}
+	return nil
+}
+
+// storeIfDue stores changes that must not fail on a full disk.
+func (c *Catalog) storeIfDue(t *task.Task) {
+	if !c.isStoreDue {
+		return
+	}
+	if err := c.storeFile(t, c.file); err != nil {
+		c.Logger.Warn("cannot rewrite the catalog; the next change, connection or start retries", "error", err)
+	}
+}

@@ -1,0 +1,277 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/metadata"
+)
+
+// The methods of this file run on a serving primary. A peer that is away gets the change with the next Merge.
+
+// Create adds a volume that guests do not see until MarkReady, or returns the one whose creation it repeats.
+func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
+	ifNotExists := spec.IfNotExists
+	spec.IfNotExists = false
+	if existing, found := c.file.Find(spec.Name); found {
+		if existing.IsImporting {
+			return existing, newImportError(spec.Name)
+		}
+		if spec.Provisioning == admin.Adopted {
+			spec.Size = existing.Size
+		}
+		if existing.VolumeSpec != spec {
+			return existing, fmt.Errorf("volume %s exists already, %s with %d bytes", spec.Name, existing.Provisioning, existing.Size)
+		}
+		if existing.ReadySize > 0 && !ifNotExists {
+			return existing, fmt.Errorf("volume %s exists already, and may hold data: choose another name, or pass --if-not-exists", spec.Name)
+		}
+		if !c.mayBeFinishedOnPeer(existing) {
+			return existing, c.checkSpaceEverywhere(t, existing)
+		}
+		// With the same ID, the rejoin would overwrite the peer's volume instead of keeping its image.
+		if err := c.Delete(t, spec.Name); err != nil {
+			return existing, err
+		}
+	}
+	entry, err := c.planVolume(t, spec)
+	if err != nil {
+		return entry, err
+	}
+	if err = c.commitEntry(t, entry); err != nil {
+		err = errors.Join(err, c.disconnectOnError(c.commitTombstone(t, entry.ID)))
+	}
+	return entry, err
+}
+
+// mayBeFinishedOnPeer reports an unfinished creation that may precede this node's forced promotion.
+func (c *Catalog) mayBeFinishedOnPeer(entry Entry) bool {
+	return c.Owner.IsPromoted() && entry.ReadySize == 0 && entry.Provisioning != admin.Adopted && entry.CreationTerm < c.Owner.GetTerm()
+}
+
+// checkMayFinish refuses to finish a volume with the ID under which the peer may hold guests' data, because the rejoin would overwrite that.
+func (c *Catalog) checkMayFinish(entry Entry) error {
+	if !c.mayBeFinishedOnPeer(entry) {
+		return nil
+	}
+	return fmt.Errorf("volume %s is unfinished on this promoted node, and node %s may have its data: "+
+		"let that node rejoin, or repeat `twindisk volume create` for an empty volume", entry.Name, c.Self.Peer())
+}
+
+// planVolume checks spec, and measures the image of an adoption.
+func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
+	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, CreationTerm: c.Owner.GetTerm(), Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
+	entry.HasDigestSerial = c.file.NeedsDigestSerial(entry)
+	record, _ := c.Owner.GetRecord()
+	entry.CreationIncarnation = record.Incarnation
+	if strings.HasSuffix(spec.Name, admin.ImportMarkerSuffix) {
+		return entry, fmt.Errorf("volume name %q ends in %s, which is reserved for imports", spec.Name, admin.ImportMarkerSuffix)
+	}
+	if spec.Provisioning == admin.Adopted {
+		entry.Size = block.Size // Until the image is measured.
+	}
+	// A node also locks its images, but the peer may be away.
+	if err := errors.Join(c.file.With(entry).Validate(), checkUnique(c.file.Catalog, entry)); err != nil {
+		return entry, err
+	}
+	if spec.Provisioning != admin.Adopted {
+		return entry, c.checkSpaceEverywhere(t, entry)
+	}
+	path := c.getConfiguredPath(entry)
+	entry.Size = 0
+	err := t.Offload(func() error { return c.checkOutsideMetadata(spec.Paths[c.Self]) })
+	info, statErr := c.statFile(t, path)
+	if !info.IsDevice { // A device's token also changes at a reboot, and with the other users of the devices below it.
+		entry.OriginToken = info.ChangeToken
+	}
+	if err == nil && (!errors.Is(statErr, fs.ErrNotExist) || spec.Paths[c.Self] != "") {
+		err = c.readImage(t, path, func(_ store.File, size int64) error { entry.Size = size; return nil })
+	}
+	if err != nil {
+		return entry, err
+	}
+	if entry.Size == 0 {
+		return entry, fmt.Errorf("%s is missing or empty, so there is nothing to adopt", path)
+	}
+	if err = entry.Validate(); err == nil {
+		err = c.checkSpaceEverywhere(t, entry)
+	}
+	c.cancelImageRemoval(path)
+	return entry, err
+}
+
+// Resize grows a volume by a range that guests do not see until MarkReady.
+func (c *Catalog) Resize(t *task.Task, name string, size int64) (Entry, error) {
+	previous, found := c.file.Find(name)
+	switch {
+	case !found:
+		return previous, fmt.Errorf("volume %q does not exist", name)
+	case previous.IsImporting:
+		return previous, newImportError(name)
+	case size < previous.Size:
+		return previous, fmt.Errorf("volume %s has %d bytes, and cannot shrink to %d", name, previous.Size, size)
+	case size > previous.Size && previous.ReadySize == 0:
+		return previous, fmt.Errorf("volume %s is not ready: repeat the command that creates it first", name)
+	}
+	entry := previous
+	entry.Size = size
+	if err := errors.Join(entry.Validate(), c.checkMayFinish(previous)); err != nil {
+		return entry, err
+	}
+	if err := c.checkSpaceEverywhere(t, entry); err != nil || entry == previous {
+		return entry, err
+	}
+	return entry, c.updateEntry(t, previous, entry)
+}
+
+// MarkReady shows guests the first initialized.Size bytes of a volume. initialized is a result of Create or Resize.
+func (c *Catalog) MarkReady(t *task.Task, initialized Entry) error {
+	previous, found := c.file.FindByID(initialized.ID)
+	if !found || previous.Size < initialized.Size {
+		return fmt.Errorf("volume %s was changed or deleted meanwhile", initialized.Name)
+	}
+	if previous.ReadySize >= initialized.Size {
+		return nil
+	}
+	if err := c.checkMayFinish(previous); err != nil {
+		return err
+	}
+	entry := previous
+	entry.ReadySize, entry.OriginToken = initialized.Size, ""
+	return c.updateEntry(t, previous, entry)
+}
+
+// FinishImport shows clients the imported volume with id.
+func (c *Catalog) FinishImport(t *task.Task, id uint64) error {
+	previous, found := c.file.FindByID(id)
+	if !found || previous.ReadySize < previous.Size {
+		return fmt.Errorf("the volume with ID %016x is deleted or not initialized", id)
+	}
+	if !previous.IsImporting {
+		return nil
+	}
+	entry := previous
+	entry.IsImporting = false
+	return c.updateEntry(t, previous, entry)
+}
+
+func newImportError(name string) error {
+	return fmt.Errorf("the import into volume %s is unfinished: repeat it, or delete the volume", name)
+}
+
+// SetLimits applies change to the limits of its volume.
+func (c *Catalog) SetLimits(t *task.Task, change admin.LimitChange) (err error) {
+	previous, found := c.file.Find(change.Name)
+	if !found {
+		return fmt.Errorf("volume %q does not exist", change.Name)
+	}
+	if previous.IsImporting {
+		return newImportError(change.Name)
+	}
+	entry := previous
+	if entry.Limits, err = change.Apply(previous.Limits); err != nil || entry == previous && !c.isStoreDue {
+		return err
+	}
+	if entry == previous { // The stored file may have the limits of a command that has failed.
+		return c.storeFile(t, c.file)
+	}
+	return c.updateEntry(t, previous, entry)
+}
+
+// Delete deletes a volume that no client can use any more. A missing volume is no error, unless its files remain.
+func (c *Catalog) Delete(t *task.Task, name string) error {
+	if err := c.deleteByName(t, name); err != nil {
+		return err
+	}
+	return c.checkRemoved(name)
+}
+
+func (c *Catalog) deleteByName(t *task.Task, name string) error {
+	if entry, found := c.file.Find(name); found {
+		if err := c.completeKeptImage(t, entry); err != nil {
+			return fmt.Errorf("volume %s is not deleted, because its image stays and lacks acknowledged writes: correct the cause, and repeat the command: %w", name, err)
+		}
+		if err := c.keepSerials(t, entry); err != nil {
+			return err
+		}
+		return c.disconnectOnError(c.commitTombstone(t, entry.ID))
+	}
+	if connection := c.Owner.GetConnection(); connection.IsReady() && slices.Contains(c.peerRemovals, name) {
+		if _, err := confirmRemovalProcedure.Call(t, connection, name); err != nil {
+			return err
+		}
+		if err := c.disconnectOnError(c.applyOnPeer(t, connection, nil, false)); err != nil {
+			return err
+		}
+	}
+	c.confirmRemoval(name)
+	// After a failed write, the stored catalog may list a volume whose creation was undone, or lack a tombstone.
+	for _, id := range slices.Sorted(maps.Keys(c.abandoned)) {
+		if c.abandoned[id].Name == name {
+			if err := c.disconnectOnError(c.commitTombstone(t, id)); err != nil {
+				return err
+			}
+		}
+	}
+	err := c.deleteVolumes(t, c.file.Catalog)
+	if err == nil {
+		c.storeIfDue(t)
+	}
+	return err
+}
+
+func (c *Catalog) updateEntry(t *task.Task, previous, entry Entry) error {
+	err := c.commitEntry(t, entry)
+	if err != nil {
+		err = errors.Join(err, c.disconnectOnError(c.commitEntry(t, previous)))
+	}
+	return err
+}
+
+// disconnectOnError ends the connection after a change that cannot be undone has failed. The next merge completes it.
+func (c *Catalog) disconnectOnError(err error) error {
+	if connection := c.Owner.GetConnection(); err != nil && connection != nil {
+		connection.Close(err)
+	}
+	return err
+}
+
+func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
+	entry.Generation = c.file.GetNextGeneration(c.Owner.GetTerm())
+	return c.commitChange(t, c.file.With(entry), entry.Generation)
+}
+
+func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
+	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
+	entry, found := c.file.FindByID(id)
+	if refused := c.abandoned[id]; !found && refused.ReadySize > 0 {
+		entry, generation = refused, c.file.With(refused).GetNextGeneration(c.Owner.GetTerm())
+	}
+	tombstone := metadata.Tombstone{ID: id, Generation: generation, IsUnfinished: found && (entry.IsUnfinishedOn(c.Self) || entry.IsImporting)}
+	if entry.ReadySize > 0 && !entry.IsImporting {
+		tombstone.NameDigest = metadata.DigestName(entry.Name)
+	}
+	return c.commitChange(t, c.file.WithTombstone(tombstone), generation)
+}
+
+// commitChange applies next on this node, and then on a connected peer. The end of the connection is no error.
+func (c *Catalog) commitChange(t *task.Task, next metadata.Catalog, generation metadata.Generation) error {
+	next.Generation, c.isSoleReplica = generation, false
+	if err := c.converge(t, next, true); err != nil {
+		return err
+	}
+	if connection := c.Owner.GetConnection(); connection.IsReady() {
+		if err := c.applyOnPeer(t, connection, nil, false); err != nil && connection.Err() == nil {
+			return err
+		}
+	}
+	return c.Owner.FinishChange(t)
+}

@@ -1,0 +1,249 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/storage/metadata"
+)
+
+// noImageToken is the removal token of a volume whose image is gone. No file has it.
+const noImageToken = "none"
+
+// deleteVolumes applies the tombstones of target. They are durable before any file is removed: in the catalog
+// file or, if that cannot be written, in the superblock. After an error the volumes are closed and keep their files.
+func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
+	for _, tombstone := range target.Tombstones {
+		if known, _ := c.file.FindTombstone(tombstone.ID); known == tombstone {
+			continue
+		}
+		entry, found := c.file.FindByID(tombstone.ID)
+		if !found {
+			entry, found = c.abandoned[tombstone.ID]
+		}
+		if !found {
+			entry, found = c.findInterruptedCreation(t, tombstone)
+		}
+		c.file.Catalog, c.isStoreDue = c.file.WithTombstone(tombstone), true
+		if found {
+			delete(c.abandoned, entry.ID)
+			c.file.Removals = append(slices.Clip(c.file.Removals), entry)
+			c.closeDeleted(t, entry)
+		}
+	}
+	if len(c.file.Removals) == 0 {
+		return nil
+	}
+	if err := c.storeFile(t, c.file); err != nil {
+		if superblockErr := c.storeTombstonesInSuperblock(t); superblockErr != nil {
+			return errors.Join(err, superblockErr)
+		}
+	}
+	c.finishRemovals(t, target)
+	return nil
+}
+
+func (c *Catalog) closeDeleted(t *task.Task, entry Entry) {
+	if volume := c.volumes[entry.ID]; volume != nil {
+		if err := c.completeKeptImage(t, entry); err != nil {
+			c.Logger.Error("the image of a deleted volume stays, and lacks logged writes", "volume", entry.Name, "error", err)
+		}
+		delete(c.volumes, entry.ID)
+		if err := volume.CloseReplica(t); err != nil {
+			c.Logger.Warn("cannot close a deleted volume", "volume", entry.Name, "error", err)
+		}
+	}
+	c.Owner.HandleDeletion(entry) // Until the volume is closed, its scans add reports.
+}
+
+// completeKeptImage gives the image of entry its logged writes if it outlasts the volume's deletion. A missing image needs none.
+func (c *Catalog) completeKeptImage(t *task.Task, entry Entry) error {
+	volume := c.volumes[entry.ID]
+	if volume == nil {
+		return nil
+	}
+	info, err := c.statFile(t, c.getImagePath(entry))
+	if errors.Is(err, fs.ErrNotExist) || entry.Paths[c.Self] == "" && !info.IsDevice && !c.keepsImage(entry) {
+		return nil
+	}
+	return volume.CompleteImage(t)
+}
+
+func (c *Catalog) storeTombstonesInSuperblock(t *task.Task) error {
+	for _, entry := range c.file.Removals {
+		if tombstone, found := c.file.FindTombstone(entry.ID); found && !slices.Contains(c.reference.Tombstones, tombstone) {
+			c.reference.Tombstones = append(slices.Clip(c.reference.Tombstones), tombstone)
+		}
+	}
+	return c.Owner.StoreSuperblock(t)
+}
+
+// finishRemovals removes the files of the closed, durably deleted volumes. What fails is retried later.
+func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
+	if len(c.file.Removals) == 0 {
+		return
+	}
+	images := c.locateImages(t, c.file.Catalog, c.file.Removals...)
+	var remaining []Entry
+	paths, tokens := maps.Clone(c.file.ImagePaths), map[uint64]string{}
+	for _, entry := range c.file.Removals {
+		// The image goes first. Once the metadata is gone too, a file of the image's name is the operator's.
+		image := images[entry.ID]
+		token, hasFailed := c.file.RemovalTokens[entry.ID]
+		if !hasFailed {
+			token = image.ChangeToken
+		}
+		err := c.removeImage(t, entry, image, target)
+		if err == nil {
+			token = noImageToken
+			err = errors.Join(c.removeFromQuarantine(t, entry), c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)))
+		}
+		if err != nil {
+			c.Logger.Warn("cannot remove the files of a deleted volume", "volume", entry.Name, "error", err)
+			remaining, tokens[entry.ID] = append(remaining, entry), token
+		} else {
+			delete(paths, entry.ID)
+		}
+	}
+	c.file.Removals, c.file.RemovalTokens, c.file.ImagePaths, c.isStoreDue = remaining, tokens, paths, true
+}
+
+// removeFromQuarantine spares a volume whose image stays on either node or that no operator has deleted, and a later volume of the same name.
+func (c *Catalog) removeFromQuarantine(t *task.Task, entry Entry) error {
+	if _, isNameReused := c.file.Find(entry.Name); isNameReused || entry.Paths != [2]string{} || c.keepsImage(entry) || entry.ReadySize == 0 {
+		return nil
+	}
+	return c.Owner.RemoveFromQuarantine(t, entry.Name)
+}
+
+// cancelImageRemoval keeps the unfinished deletions from removing the file at path.
+func (c *Catalog) cancelImageRemoval(path string) {
+	tokens := map[uint64]string{}
+	maps.Copy(tokens, c.file.RemovalTokens)
+	for _, entry := range c.file.Removals {
+		if c.getImagePath(entry) == filepath.Clean(path) {
+			tokens[entry.ID] = noImageToken
+		}
+	}
+	c.file.RemovalTokens = tokens
+}
+
+// confirmRemoval follows a repeated deletion of name, and permits the removal of an image whose token is unknown.
+func (c *Catalog) confirmRemoval(name string) {
+	tokens := maps.Clone(c.file.RemovalTokens)
+	for _, entry := range c.file.Removals {
+		if entry.Name == name && tokens[entry.ID] == "" {
+			delete(tokens, entry.ID)
+		}
+	}
+	c.file.RemovalTokens = tokens
+}
+
+// checkRemoved returns an error if this node or a connected peer still has files of a deleted volume with name.
+func (c *Catalog) checkRemoved(name string) (err error) {
+	if slices.ContainsFunc(c.file.Removals, func(entry Entry) bool { return entry.Name == name }) {
+		err = newRemovalError(name, c.Self)
+	}
+	if c.Owner.GetConnection().IsReady() && slices.Contains(c.peerRemovals, name) {
+		err = errors.Join(err, newRemovalError(name, c.Self.Peer()))
+	}
+	return err
+}
+
+// describeFailedRemoval advises no command, because the name of entry may be another volume's by now, even without this node's knowledge.
+func (c *Catalog) describeFailedRemoval(entry Entry) string {
+	return fmt.Sprintf("node %s could not remove or rename the files of a former volume with the name %s and ID %016x: "+
+		"correct the cause in that node's log; the next change of a volume, connection or start retries", c.Self, entry.Name, entry.ID)
+}
+
+func newRemovalError(name string, node block.NodeID) error {
+	return fmt.Errorf("volume %s is deleted, but node %s could not remove its files: correct the cause in that node's log, and repeat `twindisk volume delete %[1]s`", name, node)
+}
+
+// removeImage leaves a named image, that of an unfinished adoption, and any file that is not the one of entry.
+func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image, target metadata.Catalog) error {
+	keepsImage := c.keepsImage(entry)
+	token, hasFailed := c.file.RemovalTokens[entry.ID]
+	if image.IsNamed && !keepsImage || image.ownerName != "" || entry.IsBeingAdopted() && !keepsImage || token == noImageToken {
+		return nil
+	}
+	if image.IsNamed && image.exists { // It stays in place, but the next volume of this name must not find it at the default path.
+		image.Path = c.getConfiguredPath(Entry{VolumeSpec: admin.VolumeSpec{Name: entry.Name}})
+		info, err := c.statFile(t, image.Path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		image.exists = err == nil && info.Instance == image.Instance
+	}
+	if image.LookupErr != nil || !image.exists || filepath.Dir(image.Path) != filepath.Clean(c.VolumeDirectory) {
+		return image.LookupErr
+	}
+	hasMetadata, err := c.hasMetadata(t, entry.ID)
+	if err != nil {
+		return err
+	}
+	if !hasMetadata || !c.isDeletedImage(entry, image) || !keepsImage && token != "" && token != image.ChangeToken {
+		c.Logger.Warn("a file stays, because it may not be the deleted volume's image", "volume", entry.Name, "path", image.Path)
+		return nil
+	}
+	mayHaveChanged := hasFailed && token == ""
+	if keepsImage || mayHaveChanged && c.isPathRequiredByPeer(image.Path, target) {
+		keptPath := fmt.Sprintf("%s.%016x.kept", image.Path, entry.ID)
+		c.Logger.Error("the peer's catalog supersedes a volume, so its image is set aside", "volume", entry.Name, "path", keptPath)
+		return t.Offload(func() error { return c.Files.Rename(image.Path, keptPath) })
+	}
+	if mayHaveChanged {
+		return fmt.Errorf("%s may have changed since its removal failed: adopt it or remove it", image.Path)
+	}
+	return c.removeFiles(t, []string{image.Path})
+}
+
+// isPathRequiredByPeer reports that path is the default path of a volume in target that the peer has created and this node lacks.
+func (c *Catalog) isPathRequiredByPeer(path string, target metadata.Catalog) bool {
+	return slices.ContainsFunc(target.Volumes, func(entry Entry) bool {
+		_, isListed := c.file.FindByID(entry.ID)
+		return !isListed && entry.Origin != c.Self && entry.Paths[c.Self] == "" && c.getConfiguredPath(entry) == path
+	})
+}
+
+func (c *Catalog) keepsImage(entry Entry) bool {
+	tombstone, _ := c.file.FindTombstone(entry.ID)
+	return tombstone.KeepsImage
+}
+
+// checkNotKept refuses to create the volume of entry on an image whose rename to NAME.img.ID.kept is pending.
+func (c *Catalog) checkNotKept(entry Entry, image Image) error {
+	for _, removed := range c.file.Removals {
+		isSameImage := c.getImagePath(removed) == image.Path || c.getRecordedIdentity(removed).Matches(image.Info)
+		if image.exists && isSameImage && c.keepsImage(removed) && c.file.RemovalTokens[removed.ID] != noImageToken {
+			return fmt.Errorf("volume %s: %s may be the only copy of a superseded volume, and node %s could not rename it: correct the cause in that node's log",
+				entry.Name, image.Path, c.Self)
+		}
+	}
+	return nil
+}
+
+// isDeletedImage reports that image is the file that the volume of entry has used.
+func (c *Catalog) isDeletedImage(entry Entry, image Image) bool {
+	if identity := c.getRecordedIdentity(entry).Identity; identity != "" {
+		return identity == image.Identity
+	}
+	_, isNameReused := c.file.Find(entry.Name) // Format 1 recorded no identities.
+	return !isNameReused
+}
+
+func (c *Catalog) removeFiles(t *task.Task, paths []string) error {
+	return t.Offload(func() (err error) {
+		for _, path := range paths {
+			err = errors.Join(err, c.Files.Remove(path))
+		}
+		return err
+	})
+}

@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	replicas "twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/metadata"
+)
+
+// promoteA restarts node a as after a forced promotion. It has missed what serveAlone does on node b.
+func (f *fixture) promoteA(serveAlone func()) {
+	f.a.stop()
+	f.term++
+	require.NoError(f, f.b.start(true))
+	serveAlone()
+	f.b.stop()
+	f.term, f.a.isPromoted = f.term+100, true
+	require.NoError(f, f.a.start(true))
+}
+
+func (f *fixture) rejoinB() {
+	require.NoError(f, errors.Join(f.b.start(false), f.merge(onlyAListed)))
+}
+
+func newNamedSpec(name, path string) admin.VolumeSpec {
+	return admin.VolumeSpec{Name: name, Size: volumeSize, Provisioning: admin.Thick, Paths: [2]string{path, path}}
+}
+
+func TestReturningVolumeTreatsForeignContentAsBlank(t *testing.T) {
+	f := newFixture(t, 1)
+	f.a.disk.SetBlock("/dev/used", 0, []byte("foreign"))
+	f.promoteA(func() {
+		f.b.disk.SetBlock("/dev/used", 0, nil)
+		require.NoError(t, f.b.create(newNamedSpec("vm", "/dev/used")))
+	})
+	f.rejoinB()
+	require.Equal(t, replicas.NeedsResync, f.a.volumes["vm"].content)
+}
+
+func TestRejoinKeepsVolumeThatOnlyPeerFinished(t *testing.T) {
+	for _, command := range []string{"none", "delete", "create"} {
+		t.Run(command, func(t *testing.T) {
+			f := newFixture(t, 1)
+			require.NoError(t, f.a.run(func(t *task.Task) error { _, err := f.a.catalog.Create(t, newSpec("vm")); return err }))
+			keptPath := fmt.Sprintf("%s.%016x.kept", getImagePath("vm"), f.a.volumes["vm"].entry.ID)
+			f.promoteA(func() { f.b.createWithData("vm") })
+			switch command {
+			case "delete":
+				require.NoError(t, f.a.delete("vm"))
+			case "create":
+				f.a.createWithData("vm")
+			}
+			f.rejoinB()
+			require.EqualValues(t, volumeSize, f.a.volumes["vm"].entry.ReadySize)
+			if command == "create" {
+				f.a.requireData("vm")
+				require.Equal(t, "vm", f.b.readText(keptPath))
+			} else {
+				f.b.requireData("vm")
+				require.True(t, f.a.volumes["vm"].isOutdated)
+			}
+		})
+	}
+}
+
+func TestRejoinLeavesConflictingNamedImage(t *testing.T) {
+	f := newFixture(t, 1)
+	f.createNamedWithData("old")
+	f.promoteA(func() {
+		require.NoError(t, errors.Join(f.b.delete("old"), f.b.create(newNamedSpec("new", "/dev/old"))))
+		f.writeData("new")
+	})
+	for range 2 {
+		f.rejoinB()
+		f.a.requireData("old")
+		require.Equal(t, "/dev/old", f.a.volumes["old"].image.Path)
+		require.Equal(t, getImagePath("old"), f.b.volumes["old"].image.Path)
+		require.Equal(t, "new", f.b.readText("/dev/old"))
+	}
+}
+
+func TestVolumeOfFormat1ReturnsAfterForcedPromotion(t *testing.T) {
+	promoted := replica{Catalog: metadata.Catalog{IsMigrated: true}, IsTrusted: true, isListed: true, isPromoted: true}
+	other := metadata.Catalog{IsMigrated: true}.With(Entry{ID: 1, VolumeSpec: newSpec("vm"), ReadySize: volumeSize})
+	merged, err := mergeCatalogs([2]replica{promoted, {Catalog: other, IsTrusted: true}}, 2)
+	require.NoError(t, err)
+	require.Equal(t, other.Volumes, merged.Volumes)
+}
+
+func TestVolumeWhoseTombstoneWasDroppedStaysDeleted(t *testing.T) {
+	stale := metadata.Catalog{Generation: metadata.Generation{Term: 1, Counter: 2}}
+	stale = stale.With(Entry{ID: 1, VolumeSpec: newSpec("old"), ReadySize: volumeSize, Generation: stale.Generation})
+	var current metadata.Catalog
+	for index := range uint64(metadata.MaxTombstoneCount) {
+		current.Generation = metadata.Generation{Term: 2, Counter: 4 + index}
+		current.Tombstones = append(current.Tombstones, metadata.Tombstone{ID: 2 + index, Generation: current.Generation})
+	}
+	for _, c := range []struct{ isPeerListed, isPromoted bool }{{}, {isPeerListed: true}, {isPromoted: true}} {
+		merged, err := mergeCatalogs([2]replica{
+			{Catalog: current, IsTrusted: true, isListed: true, isPromoted: c.isPromoted}, {Catalog: stale, IsTrusted: true, isListed: c.isPeerListed, hasDefect: true},
+		}, 2)
+		require.NoError(t, err)
+		_, hasReturned := merged.FindByID(1)
+		require.Equal(t, c.isPromoted, hasReturned, "%+v", c)
+	}
+}

@@ -1,0 +1,172 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/peer"
+	replicas "twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/metadata"
+)
+
+// This file refuses a creation or growth that would fill a file system, where sparse volumes and
+// the metadata would then fail to be written. A secondary's resync is not checked: it must copy whatever fits.
+
+const (
+	// A thick volume must leave 1/reserveDivisor of the free space, up to maxReserveBytes, for the metadata.
+	reserveDivisor  = 16
+	maxReserveBytes = 1 << 30
+)
+
+// checkSpaceEverywhere checks entry on this node and on a connected peer, before either changes a file.
+func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
+	connection := c.Owner.GetConnection()
+	if err := c.checkSpace(t, entry); err != nil || !connection.IsReady() {
+		return err
+	}
+	// The end of the connection does not prevent the change.
+	var refusal *peer.RemoteError
+	if _, err := checkSpaceProcedure.Call(t, connection, entry); errors.As(err, &refusal) {
+		return errors.New(refusal.Message)
+	}
+	return nil
+}
+
+// checkSpace refuses entry unless it fits beside the other volumes that are being initialized.
+func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
+	requiredBytes, medium := c.countUnallocated(t, entry)
+	if requiredBytes == 0 {
+		return nil
+	}
+	requiredBytes += replicas.GetMaxMetadataBytes(requiredBytes)
+	var promisedBytes int64
+	for _, other := range c.file.Volumes {
+		if other.ID == entry.ID {
+			continue
+		}
+		if otherBytes, otherMedium := c.countUnallocated(t, other); medium == otherMedium || medium == "" || otherMedium == "" {
+			promisedBytes += otherBytes
+		}
+	}
+	path := cmp.Or(entry.Paths[c.Self], c.VolumeDirectory)
+	usableBytes, err := c.GetUsableBytes(t, path)
+	if err != nil {
+		return err
+	}
+	if usableBytes = max(0, usableBytes-promisedBytes); requiredBytes > usableBytes {
+		return fmt.Errorf("not enough space on node %s: %s volume %s needs %s in %s, which can spare %s: choose a smaller size, or --sparse for a new volume",
+			c.Self, entry.Provisioning, entry.Name, humanize.IBytes(uint64(requiredBytes)), path, humanize.IBytes(uint64(usableBytes)))
+	}
+	return nil
+}
+
+// measureImages returns, by volume ID, the allocated bytes of this node's images. A device counts in full, and an image that cannot be examined as 0.
+func (c *Catalog) measureImages(t *task.Task) map[uint64]int64 {
+	allocatedBytes := map[uint64]int64{}
+	for id, image := range c.locateImages(t, c.file.Catalog) {
+		allocatedBytes[id] = image.AllocatedBytes
+		if image.IsDevice {
+			entry, _ := c.file.FindByID(id)
+			allocatedBytes[id] = entry.Size
+		}
+	}
+	return allocatedBytes
+}
+
+// countReturningBytes returns the space that this node must allocate to copy the volume of entry, or 0 if it copies none.
+// peerAllocatedBytes is what the peer's image has allocated. medium is that of a named file outside the file system of VolumeDirectory, and otherwise empty.
+func (c *Catalog) countReturningBytes(t *task.Task, entry Entry, peerAllocatedBytes int64) (requiredBytes int64, medium string) {
+	if local, isListed := c.file.FindByID(entry.ID); isListed && !c.isSupersededBy(local, entry) {
+		return 0, ""
+	}
+	imageBytes, isNamed := entry.Size, entry.Paths[c.Self] != ""
+	if entry.Provisioning != admin.Thick {
+		imageBytes = min(imageBytes, peerAllocatedBytes)
+	}
+	info, err := c.statFile(t, c.getImagePath(entry))
+	if err == nil {
+		if imageBytes -= info.AllocatedBytes; imageBytes <= 0 || info.IsDevice {
+			return 0, ""
+		}
+	} else if isNamed {
+		return 0, "" // The merge refuses that image.
+	}
+	if isNamed {
+		if directoryInfo, err := c.statFile(t, c.VolumeDirectory); err != nil || directoryInfo.Medium != info.Medium {
+			medium = info.Medium
+		}
+	}
+	return imageBytes + replicas.GetMaxMetadataBytes(entry.Size), medium
+}
+
+// checkReturningVolumes returns an error for each volume of merged that needs space, by its ID, unless those of its file system fit together:
+// the resync allocates a sparse one only later. peerAllocatedBytes is the result of the peer's measureImages.
+func (c *Catalog) checkReturningVolumes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) map[uint64]error {
+	returning, requiredBytes := map[string][]Entry{}, map[string]int64{}
+	for _, entry := range merged.Volumes {
+		if volumeBytes, medium := c.countReturningBytes(t, entry, peerAllocatedBytes[entry.ID]); volumeBytes > 0 {
+			returning[medium], requiredBytes[medium] = append(returning[medium], entry), requiredBytes[medium]+volumeBytes
+		}
+	}
+	refusals := map[uint64]error{}
+	for _, medium := range slices.Sorted(maps.Keys(returning)) {
+		path := c.VolumeDirectory
+		if medium != "" {
+			path = c.getImagePath(returning[medium][0])
+		}
+		usableBytes, err := c.GetUsableBytes(t, path)
+		if err == nil && requiredBytes[medium] <= usableBytes {
+			continue
+		}
+		if err == nil {
+			err = fmt.Errorf("the returning volumes need %s in %s on node %s, which can spare %s",
+				humanize.IBytes(uint64(requiredBytes[medium])), path, c.Self, humanize.IBytes(uint64(usableBytes)))
+		}
+		for _, entry := range returning[medium] {
+			refusals[entry.ID] = fmt.Errorf("volume %s: %w: free space, or discard the only copy, on node %s, with `twindisk volume delete %[1]s`", entry.Name, err, c.Self.Peer())
+		}
+	}
+	return refusals
+}
+
+// checkReturningSpace refuses to copy a volume that would help to fill the disk of a node that serves alone.
+func (c *Catalog) checkReturningSpace(entry Entry) error {
+	if !c.isSoleReplica {
+		return nil
+	}
+	return c.returningSpaceErrors[entry.ID]
+}
+
+// GetUsableBytes returns the space that images may allocate in the file system of path. It needs no lock.
+func (c *Catalog) GetUsableBytes(t *task.Task, path string) (int64, error) {
+	var freeBytes int64
+	if err := t.Offload(func() (err error) { freeBytes, err = c.Files.GetFreeBytes(path); return err }); err != nil {
+		return 0, fmt.Errorf("read the free space of %s on node %s: %w", path, c.Self, err)
+	}
+	return freeBytes - min(freeBytes/reserveDivisor, maxReserveBytes), nil
+}
+
+// needsAllocation reports that the initialization of entry writes zeros. That includes the growth of an adopted volume.
+func needsAllocation(entry Entry) bool {
+	return entry.Provisioning != admin.Sparse && !entry.IsBeingAdopted() && entry.ReadySize < entry.Size
+}
+
+// countUnallocated returns the bytes that the initialization of entry has yet to allocate in a file system, and its medium if that is known.
+func (c *Catalog) countUnallocated(t *task.Task, entry Entry) (unallocatedBytes int64, medium string) {
+	if !needsAllocation(entry) {
+		return 0, ""
+	}
+	info, err := c.statFile(t, c.getImagePath(entry)) // After an error, nothing new counts as allocated.
+	if info.IsDevice || entry.Paths[c.Self] != "" && errors.Is(err, fs.ErrNotExist) {
+		return 0, ""
+	}
+	return max(0, entry.Size-max(entry.ReadySize, info.AllocatedBytes)), info.Medium
+}

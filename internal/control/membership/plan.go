@@ -1,0 +1,115 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
+)
+
+// Hello is what a node tells its peer on connecting. Both derive the same Plan from the two.
+type Hello struct {
+	Node     block.NodeID `json:"node"`
+	State    State        `json:"state"`
+	Instance Instance     `json:"instance"`
+	Replica  ReplicaState `json:"replica"`
+	LastPeer LastPeer     `json:"last_peer"`
+	// IsServing means that the membership let the node serve.
+	IsServing bool `json:"is_serving"`
+	// History is ahead of that in State.
+	History History `json:"history"`
+	// HasPeerMoved means that the node has rebooted without a clean stop, and now dials its peer at another address.
+	HasPeerMoved bool `json:"has_peer_moved,omitzero"`
+	// IsExcluding means that the node is about to send an exclusion.
+	IsExcluding bool `json:"is_excluding"`
+	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
+	// the witness has left the incarnation or the record that the swap is conditional on.
+	IsSwapExpired bool `json:"is_swap_expired"`
+	// MustReadWitness means that the node has lost state, and has not seen a confirmed record since.
+	// It may have excluded its peer, and its image may hold the writes that it then acknowledged alone.
+	MustReadWitness bool `json:"must_read_witness"`
+}
+
+// IsListed reports whether the sender's record has its disk in sync.
+func (h *Hello) IsListed() bool { return h.State.Record.lists(h.Node, h.State.Disk) }
+
+// isAuthority reports that the sender is listed, and knows of no write that its disk lacks.
+func (h *Hello) isAuthority() bool { return h.IsListed() && h.State.Defect == NoDefect }
+
+// Plan is how two connected nodes resume mirroring.
+type Plan struct {
+	// AwaitsNewTerm means that neither disk may change. The session only lets
+	// the primary confirm the record at the witness, which ends it.
+	AwaitsNewTerm bool
+	// IsAuthority marks the nodes whose checksums and logs say what each block must contain:
+	// those that the record lists, unless their disk is known to lack writes.
+	IsAuthority [2]bool
+}
+
+// GetDatedHello returns the hello for the peer. Its History is dated now, since the process may have been paused after its latest step.
+func (m *Machine) GetDatedHello(now time.Duration) Hello {
+	hello := m.GetHello()
+	hello.History = m.exportHistory(now)
+	return hello
+}
+
+// GetHello returns this node's hello without a History.
+func (m *Machine) GetHello() Hello {
+	return Hello{
+		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
+		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
+		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(), HasPeerMoved: m.hasPeerMoved(),
+	}
+}
+
+func (m *Machine) hasPeerMoved() bool {
+	return !m.isInstanceListed() && m.state.PeerAddress != "" && m.state.PeerAddress != m.config.PeerAddress
+}
+
+// checkHellos returns why the nodes, which have the same term, may not connect, or else whether they await a new term.
+func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
+	record := hellos[block.NodeA].State.Record
+	if record != hellos[block.NodeB].State.Record {
+		return false, fmt.Errorf("the nodes hold different records for term %d: run `twindisk promote --force` on the one to keep", record.Term)
+	}
+	// A pair that is in sync needs no witness, so nothing else would stop its copies. A degraded one has the lease.
+	if hellos[block.NodeA].HasPeerMoved && hellos[block.NodeB].HasPeerMoved && !record.Degraded && !faultpoint.IsActive("moved-pair-connects") {
+		return false, errors.New("both nodes have booted with another peer_address without a clean stop, so they may be copies of a running pair: " +
+			"stop them, restore the address of one, or run `twindisk promote --force` on one with the other stopped")
+	}
+	for _, hello := range hellos {
+		state, peer := hello.State, hellos[hello.Node.Peer()]
+		// Of the pending swaps, only the rejoin of the connected instance allows mirroring with either outcome.
+		hasConflictingSwap := state.Pending != NoSwap && (state.Pending != Rejoin || state.ProposedPeer != peer.Instance)
+		switch {
+		case state.Defect == Diverged && state.IsContested && !faultpoint.IsActive("discard-diverged-writes"):
+			return false, errContested
+		case state.Defect == Diverged && !faultpoint.IsActive("discard-diverged-writes"):
+			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
+		case hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired:
+			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
+		case hello.MustReadWitness && !peer.State.provesPeerExcluded():
+			return false, fmt.Errorf("node %s has new or restored metadata, and must learn from the witness whether it has served alone: "+
+				"if the witness has restarted too, restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
+		case hasConflictingSwap:
+			awaitsNewTerm = true // A restored witness could still show the swap's record.
+		case hello.IsListed() && hello.Instance != record.Instances[hello.Node]:
+			awaitsNewTerm = true // The node has rebooted, or is a copy of the listed instance.
+		}
+	}
+	return awaitsNewTerm, nil
+}
+
+// findAuthorities returns Plan.IsAuthority, or an error if no node qualifies.
+func findAuthorities(hellos [2]Hello) (isAuthority [2]bool, err error) {
+	for node, hello := range hellos {
+		isAuthority[node] = hello.isAuthority() && !isUnawareOfFormat1Failure(hello, hellos[hello.Node.Peer()])
+	}
+	if isAuthority == [2]bool{} {
+		err = fmt.Errorf("node %s should hold the latest writes, but its disk is old, empty or partly resynced: restore it, or run `twindisk promote --force` on the node to keep",
+			hellos[block.NodeA].State.Record.Primary)
+	}
+	return isAuthority, err
+}

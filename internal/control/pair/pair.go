@@ -1,0 +1,350 @@
+// Package pair is one node's control plane. It connects to the peer, executes the
+// decisions of the membership machine, and drives the volumes through checkpoints,
+// resync and verify.
+//
+// All of it runs on one control loop, and reaches the disk, the network, the witness
+// and the clocks only through Options. The simulator therefore runs it unchanged.
+package pair
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/bufferpool"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/catalog"
+	"twindisk/internal/control/export"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/control/peer"
+	"twindisk/internal/control/verify"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/replication"
+	"twindisk/internal/mirror/scan"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/platform/transport"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/format4/writelog"
+	"twindisk/internal/storage/metadata"
+)
+
+// Options configures a Pair and gives it its environment.
+type Options struct {
+	PairName                           string
+	Self                               block.NodeID
+	MetadataDirectory, VolumeDirectory string
+
+	PeerTimeout, TakeoverTimeout, IOHoldTimeout, DiskTimeout time.Duration
+	// HasQuorumHook means that the Host suspends the VMs of a primary without quorum.
+	HasQuorumHook bool
+	// RequiresPeer refuses writes while degraded.
+	RequiresPeer bool
+	VerifyPeriod time.Duration
+	// VerifyRate, in bytes per second, replaces the pacing by VerifyPeriod unless it is 0.
+	VerifyRate int64
+	// StateInterval and IntentInterval replace defaultStateInterval and defaultIntentInterval unless they are 0.
+	StateInterval, IntentInterval time.Duration
+
+	// Executor is the control loop. NewExecutor starts a loop of the data path.
+	Executor    eventloop.Executor
+	NewExecutor func() eventloop.Executor
+	// GroupLogLoop, unless it is nil, is a background loop for the group log.
+	GroupLogLoop *eventloop.Loop
+	// PeerAddress is where Network dials.
+	PeerAddress string
+	// LaneCount replaces replication.LaneCount unless it is 0. Both nodes need the same.
+	LaneCount int
+	Files     store.FileSystem
+	Volatile  store.VolatileStore
+	Network   transport.Network
+	Witness   membership.Witness
+	Frontend  Frontend
+	// HoldSentinel is peer.Options.HoldSentinel.
+	HoldSentinel func(index int, sentinel transport.Connection)
+	// ReserveSpace, unless it is nil, is store.Disk.ReserveSpace.
+	ReserveSpace func(store.VolumeSpace) error
+	// FileSystemBytes is the size of the file system of MetadataDirectory, or 0 if that is unknown.
+	FileSystemBytes int64
+	// OnSlowStart, unless it is nil, runs if Start must read a whole image. GetStatus works from then on. It must not block.
+	OnSlowStart func()
+	// OnResyncChange, unless it is nil, is told when the primary starts and ends a resync. It must not block.
+	OnResyncChange func(isRunning bool)
+	// Host may be nil.
+	Host Host
+	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
+	GetCertificateExpiry func() int64
+	// Pool and ReadPool come from CreatePools.
+	Pool, ReadPool *bufferpool.Pool
+	Checksums      *checksum.Cache
+	Logger         *slog.Logger
+	Random         *rand.Rand
+	WallClock      func() time.Time
+	BootID         string
+}
+
+// CreatePools maps sizeBytes of buffers. With RequiresPeer, writes may be held while
+// reads are served, so a quarter forms the ReadPool. Otherwise that is nil.
+func (o *Options) CreatePools(sizeBytes int64) (err error) {
+	if o.RequiresPeer {
+		if o.ReadPool, err = bufferpool.New(sizeBytes / 4); err != nil {
+			return err
+		}
+		sizeBytes -= sizeBytes / 4
+	}
+	o.Pool, err = bufferpool.New(sizeBytes)
+	return err
+}
+
+// ListPools returns the pools that CreatePools has created.
+func (o *Options) ListPools() []*bufferpool.Pool {
+	if o.ReadPool == nil {
+		return []*bufferpool.Pool{o.Pool}
+	}
+	return []*bufferpool.Pool{o.Pool, o.ReadPool}
+}
+
+// Pair is a node's side of its pair. Only the control loop may use it. Methods with
+// a task parameter run in a task that Go has started.
+type Pair struct {
+	*task.Scheduler
+	options Options
+	logger  *slog.Logger
+	shared  *replication.Shared
+	machine *membership.Machine
+	// The regions hold the machine's volatile state. They stay mapped until the process exits.
+	volatileRegion  membership.VolatileRegion
+	peerRegion      membership.PeerRegion
+	revisionRegion  []byte
+	promotionRegion []byte
+	takeoverRegion  []byte
+	// changed is notified after every event.
+	changed  task.Condition
+	stopping bool
+	// endQuickStart is set while Start runs.
+	endQuickStart func()
+	// pausedTime is the total by which ticks have been late.
+	lastTick, pausedTime time.Duration
+	// exclusionCount counts the exclusions that have started to sync the volumes.
+	exclusionCount int
+
+	metadataErrors  *metadata.ErrorCounter
+	superblockStore *metadata.SuperblockStore
+	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
+	stored    metadata.Superblock
+	storeErr  error
+	isStoring bool
+	// isClosed means that Stop permits no more writes of the superblock.
+	isClosed  bool
+	metaStall store.StallMeter
+	faults    faults
+	host      hostState
+	restart   restartState
+	probe     probeState
+	replay    replayState
+	history   writeHistory
+	// witnessErr is the result of the latest call to the witness.
+	witnessErr error
+
+	catalog *catalog.Catalog
+	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
+	catalogLock task.Mutex
+	volumes     []*volume
+	loops
+	// isCatalogChanging hides a change from guests until the peer has it too.
+	isCatalogChanging bool
+	// isCancelled tells scans on other loops that the node is stopping.
+	isCancelled atomic.Bool
+	policy      replication.Policy
+	// unwritableSince starts the I/O hold timeout. It is 0 while writes are served.
+	unwritableSince time.Duration
+	// standaloneSince starts that timeout for incomplete volumes. It is 0 unless the node serves without a connection.
+	standaloneSince time.Duration
+	// isPaused holds new requests during a switchover or a shutdown.
+	isPaused, isSwitching bool
+
+	connector *peer.Connector
+	registry  peer.Registry
+	// session is nil while there is no control connection.
+	session *session
+	// startPositions holds the position at which each volume's log was opened, by volume ID. It is nil from the first merge on.
+	startPositions map[uint64]writelog.Position
+	// settingWarnings names the settings in which the peer differed when it last connected.
+	settingWarnings []string
+
+	checkpointer
+	exporter     *export.Exporter
+	reporter     *verify.Reporter
+	verifier     *verify.Scheduler
+	imageChecker *verify.ImageChecker
+	scanPacer    *scan.Pacer
+	resync       resyncProgress
+}
+
+// New returns a pair that does nothing until Start.
+func New(options Options) *Pair {
+	metadataErrors := metadata.NewErrorCounter(options.Files, options.MetadataDirectory)
+	options.Files = metadataErrors
+	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger, metadataErrors: metadataErrors}
+	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
+	p.shared = &replication.Shared{
+		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
+		Replicas: &replica.Options{DiskTimeout: options.DiskTimeout, Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger},
+		Logger:   options.Logger, WallClock: options.WallClock,
+		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
+		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
+		HasUndecidedReport: func(volume string, offset, length int64) bool {
+			return p.reporter.HasUndecidedReport(volume, offset, length)
+		},
+		ResolveUndecidedReports: func(t *task.Task, volume string, blocks rangeset.Range) {
+			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.ResolveUndecidedReports(t, volume, blocks); return nil })
+		},
+		BeforeRepair: func(t *task.Task, reports []divergence.Report) {
+			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
+		},
+	}
+	for range 1 + cmp.Or(options.LaneCount, replication.LaneCount) {
+		p.linkExecutors = append(p.linkExecutors, options.NewExecutor())
+	}
+	p.scanPacer = scan.NewPacer(&p.shared.GuestLatency)
+	p.connector = p.newConnector()
+	p.catalog = p.newCatalog()
+	p.registerHandlers()
+	p.registerHostHandlers()
+	p.createVerifier()
+	return p
+}
+
+// Abandon frees the tasks of a pair whose loops run no more callbacks.
+func (p *Pair) Abandon() {
+	p.Scheduler.Abandon()
+	if group := p.shared.Replicas.GroupLog; group != nil {
+		group.Abandon()
+	}
+	for _, scheduler := range p.volumeSchedulers {
+		scheduler.Abandon()
+	}
+}
+
+func (p *Pair) getTickInterval() time.Duration {
+	return min(100*time.Millisecond, p.options.PeerTimeout/5)
+}
+
+// tick sends the heartbeat and notices timeouts.
+func (p *Pair) tick() {
+	if p.stopping && p.session == nil {
+		return
+	}
+	now := p.Now()
+	// If this process was paused or starved, the peer's messages may be waiting unread.
+	if delay := now - p.lastTick - p.getTickInterval(); delay > p.getTickInterval()/2 {
+		p.machine.DiscountPause(delay, now)
+		if !faultpoint.IsActive("pause-counts-as-disk-stall") {
+			p.pausedTime += delay
+		}
+		if c := p.getConnection(); c != nil {
+			c.DiscountPause(delay)
+		}
+	}
+	p.lastTick = now
+	runningTime := now - p.pausedTime // Completions, too, may be waiting unread.
+	peerStall := p.measureFaults(runningTime)
+	if p.session != nil {
+		p.session.Tick(peer.LinkActivity{HasFrames: p.shared.LinkFrames.IsCurrent(), Stall: peerStall})
+	}
+	p.scanPacer.Tick(p.Scheduler)
+	p.shared.LinkFrames.Age()
+	p.step()
+	p.tickHost(now)
+	delay := p.getTickInterval()
+	if p.session != nil {
+		delay = p.session.GetTickDelay()
+	}
+	p.After(delay, p.tick)
+}
+
+// step brings everything in line with the membership machine. It runs after every event.
+func (p *Pair) step() {
+	now := p.Now()
+	var action membership.Action
+	if !p.stopping {
+		action = p.machine.Next(now)
+	}
+	volatile := p.machine.GetVolatileState()
+	p.peerRegion.Store(volatile.LastPeer, volatile.PeerCheckpoint)
+	p.volatileRegion.Store(volatile)
+	p.savePromotionTime()
+	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
+	p.updateReplays()
+	p.updateWriteHistory(now)
+	p.applyPolicy(now)
+	if s := p.session; s != nil && s.IsAccepted() && !p.machine.HasSession() {
+		s.Close(errMembershipChanged)
+	}
+	p.storeSuperblock()
+	if s := p.session; s != nil {
+		s.AnnounceRecord(p.stored.Membership.Record)
+	}
+	p.updateExports()
+	p.imageChecker.StartSteps()
+	p.connector.DialIfDue()
+	p.changed.Notify()
+	p.executeAction(action)
+}
+
+// applyPolicy tells the volumes what they may do.
+func (p *Pair) applyPolicy(now time.Duration) {
+	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
+	policy.Serve = policy.Serve && (p.catalog.IsTrusted() || faultpoint.IsActive("serve-with-untrusted-catalog"))
+	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
+		p.unwritableSince = 0
+	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
+		p.unwritableSince = now
+	}
+	policy.Refusing = !p.machine.IsPrimary() || p.stopping && p.session == nil ||
+		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout && (policy.Serve || !p.areGuestsSuspended()) && !faultpoint.IsActive("no-io-hold-timeout")
+	if p.stopping && p.session == nil && !faultpoint.IsActive("serve-while-stopping") {
+		// Nothing renews the lease any more, so a request that started now might wait for it forever.
+		policy.Serve, policy.IsStandalone = false, false
+	}
+	if !policy.IsStandalone || p.getConnection().IsReady() {
+		p.standaloneSince = 0
+	} else if p.standaloneSince == 0 {
+		p.standaloneSince = now
+	}
+	policy.IsPeerOverdue = p.standaloneSince != 0 && p.isPromoted() && now > p.standaloneSince+p.options.IOHoldTimeout
+	p.restart.isFinished = p.restart.isFinished || policy.Serve || !p.machine.IsPrimary()
+	if policy == p.policy {
+		return
+	}
+	p.policy = policy
+	for _, v := range p.volumes {
+		v.Post(func() { v.SetPolicy(policy) })
+	}
+}
+
+// failDisk gives up this node's claim to hold every acknowledged write.
+func (p *Pair) failDisk(err error) {
+	p.logger.Error("the disk failed, so this node must resync from its peer", "error", err)
+	isFull := errors.Is(err, replication.ErrDiskFull)
+	if s := p.session; s != nil && isFull {
+		s.Disconnect(peer.DiskFull)
+	} else if s != nil {
+		s.Disconnect(peer.DiskFailed)
+	}
+	p.faults.diskErr = err
+	p.connector.DelayReconnect()
+	if isFull {
+		p.machine.FailWrite()
+	} else {
+		p.machine.FailDisk()
+	}
+	p.step()
+}

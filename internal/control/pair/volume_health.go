@@ -1,0 +1,98 @@
+package pair
+
+import (
+	"fmt"
+	"slices"
+
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/catalog"
+	"twindisk/internal/control/peer"
+	"twindisk/internal/platform/store"
+)
+
+// This file keeps the fault of one volume's files from stopping the other volumes.
+
+// isAvailable reports that guests and scans can use the volume.
+func (v *volume) isAvailable() bool { return v.entry.ReadySize > 0 && !v.IsOffline() }
+
+func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
+
+// isComparable reports that a scan may compare and repair the volume's images.
+func (v *volume) isComparable() bool {
+	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused() && !v.isCreationPaused() && !v.isAwaitingPeer()
+}
+
+// isAdoptionPaused reports an unfinished adoption whose command has ended, or has not begun to copy. Only a repetition, which marks all blocks again, may overwrite the other image.
+func (v *volume) isAdoptionPaused() bool {
+	return v.entry.IsBeingAdopted() && !v.isMirroring && !faultpoint.IsActive("cancelled-adoption-continues")
+}
+
+// isCreationPaused reports an unfinished creation on named images whose command has ended. Only a repetition, which zeroes all blocks again, may overwrite them.
+func (v *volume) isCreationPaused() bool {
+	return v.entry.IsBeingCreatedOnNamedImage() && !v.isInitializing
+}
+
+// newLostOriginError describes an entry that has no source.
+func newLostOriginError(entry catalog.Entry) error {
+	return fmt.Errorf("the adoption of volume %s cannot finish, because node %s no longer has the image with which it began, or that is blank or has changed: "+
+		"delete the volume, which keeps both images, and adopt it on a node whose image has the whole content", entry.Name, entry.Origin)
+}
+
+// refuseWithOfflineVolume ends the session of a secondary that has started as the primary without one of its images.
+// It could confirm no write or flush of that volume, so the primary must exclude it.
+func (p *Pair) refuseWithOfflineVolume(s *session) error {
+	index := slices.IndexFunc(p.volumes, (*volume).IsOffline)
+	if index < 0 {
+		return nil
+	}
+	s.Disconnect(peer.DiskFailed)
+	p.connector.DelayReconnect()
+	return fmt.Errorf("volume %s is offline on node %s", p.volumes[index].entry.Name, p.options.Self)
+}
+
+// reserveSpace follows the creation, opening or growth of a volume of sizeBytes. A status shows its failure.
+func (p *Pair) reserveSpace(t *task.Task, v *volume, sizeBytes int64) {
+	if p.options.ReserveSpace == nil {
+		return
+	}
+	space := p.getPaths(v.entry.ID, v.imagePath).GetSpace(v.entry.ID, sizeBytes)
+	if v.entry.Provisioning == admin.Sparse {
+		space.SparseImagePath = v.imagePath
+	}
+	v.spaceErr = t.Offload(func() error { return p.options.ReserveSpace(space) })
+}
+
+func (p *Pair) releaseSpace(t *task.Task, v *volume) {
+	if p.options.ReserveSpace != nil {
+		_ = t.Offload(func() error { return p.options.ReserveSpace(store.VolumeSpace{VolumeID: v.entry.ID}) }) // A release cannot fail.
+	}
+}
+
+// addVolumeFaults adds the faults of single volumes to status.
+func (p *Pair) addVolumeFaults(status *admin.Status) {
+	status.RefusedVolumes = p.catalog.ListRefusedNames()
+	for _, v := range p.volumes {
+		if cause := v.Replica.GetOfflineCause(); cause != nil {
+			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that and restart this node, or run `twindisk switchover`", v.entry.Name, cause))
+		}
+		if v.entry.HasNoSource() {
+			status.Warnings = append(status.Warnings, newLostOriginError(v.entry).Error())
+		} else if v.isAdoptionPaused() && !v.isInitializing && status.Role == admin.Primary {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the adoption of volume %s is unfinished: repeat the command on node %s, or delete the volume", v.entry.Name, v.entry.Origin))
+		}
+		if v.isUnlinked {
+			status.Problems = append(status.Problems, fmt.Sprintf(
+				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
+		}
+		if v.allocationErr != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(
+				"thick volume %s is not fully allocated, so a full disk could fail its writes (%v): free space", v.entry.Name, v.allocationErr))
+		}
+		if v.spaceErr != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(
+				"a full data directory could stop volume %s (%v): free space, and restart this node", v.entry.Name, v.spaceErr))
+		}
+	}
+}

@@ -1,0 +1,282 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/docker/go-units"
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/pki"
+)
+
+// DegradedWrites says whether a sole in-sync node accepts writes.
+type DegradedWrites string
+
+// The values of DegradedWrites.
+const (
+	AllowDegradedWrites  DegradedWrites = "allow"
+	RefuseDegradedWrites DegradedWrites = "refuse"
+)
+
+// Polling trades a node's CPU time against its latency.
+type Polling string
+
+// The values of Polling. journal/design/flat-worker.md has their measurements.
+const (
+	BalancedPolling Polling = "balanced"
+	// LowestLatencyPolling shortens the p99 by a quarter to a half, for up to one more core on each node. It suits a host with cores to spare.
+	LowestLatencyPolling Polling = "lowest-latency"
+	// NoPolling saves up to half a core on each node, and about doubles the p99. It suits a host whose guests need every core.
+	NoPolling Polling = "off"
+)
+
+// The default directories of a node.
+const (
+	DefaultDataDirectory = "/var/lib/twindisk"
+	DefaultRunDirectory  = "/run/twindisk"
+)
+
+// maxDuration keeps multiples and sums of a configured duration from overflowing.
+const maxDuration = 10 * 365 * 24 * time.Hour
+
+// maxSocketPathLength is the size of sockaddr_un.sun_path without its terminator.
+const maxSocketPathLength = 107
+
+// Node is the content of node.toml. After LoadNode all paths are absolute.
+type Node struct {
+	Pair          string       `toml:"pair"`
+	Node          block.NodeID `toml:"node"`
+	DataDirectory string       `toml:"data_directory,omitempty"`
+	RunDirectory  string       `toml:"run_directory,omitempty"`
+	// SnapshotDirectory is empty for the default. See GetSnapshotDirectory.
+	SnapshotDirectory string `toml:"snapshot_directory,omitempty"`
+	ListenAddress     string `toml:"listen_address"`
+	PeerAddress       string `toml:"peer_address"`
+	// Plaintext turns off encryption of the replication link.
+	Plaintext bool `toml:"plaintext,omitempty"`
+
+	PeerTimeout     time.Duration  `toml:"peer_timeout,omitzero"`
+	TakeoverTimeout time.Duration  `toml:"takeover_timeout,omitzero"`
+	IOHoldTimeout   time.Duration  `toml:"io_hold_timeout,omitzero"`
+	DiskTimeout     time.Duration  `toml:"disk_timeout,omitzero"`
+	DegradedWrites  DegradedWrites `toml:"degraded_writes,omitempty"`
+	Polling         Polling        `toml:"polling,omitempty"`
+
+	VerifyPeriod time.Duration `toml:"verify_period,omitzero"`
+	// VerifyRate is in bytes per second. With 0, verify is paced by VerifyPeriod;
+	// otherwise cycles run back to back at this read rate.
+	VerifyRate        Size `toml:"verify_rate,omitzero"`
+	BufferPoolSize    Size `toml:"buffer_pool_size,omitzero"`
+	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
+
+	// Each hook is an argument vector, or empty.
+	OnPromote    []string      `toml:"on_promote,omitempty"`
+	OnDemote     []string      `toml:"on_demote,omitempty"`
+	OnCheck      []string      `toml:"on_check,omitempty"`
+	OnQuorum     []string      `toml:"on_quorum,omitempty"`
+	OnDivergence []string      `toml:"on_divergence,omitempty"`
+	HookTimeout  time.Duration `toml:"hook_timeout,omitzero"`
+	// HookRetries counts the attempts after the first. It is always encoded, since 0 is not its default.
+	HookRetries int `toml:"hook_retries"`
+
+	// MetricsAddress is empty when metrics are off. See RequiresMetricsTLS.
+	MetricsAddress string     `toml:"metrics_address,omitempty"`
+	LogLevel       slog.Level `toml:"log_level,omitzero"`
+
+	TLS     pki.Files     `toml:"tls,omitempty"`
+	Witness WitnessClient `toml:"witness"`
+}
+
+// NewDefaultNode returns the values of the keys that a file leaves out.
+func NewDefaultNode() *Node {
+	return &Node{
+		DataDirectory:     DefaultDataDirectory,
+		RunDirectory:      DefaultRunDirectory,
+		PeerTimeout:       500 * time.Millisecond,
+		TakeoverTimeout:   3 * time.Second,
+		IOHoldTimeout:     15 * time.Second,
+		DiskTimeout:       5 * time.Second,
+		DegradedWrites:    AllowDegradedWrites,
+		Polling:           BalancedPolling,
+		VerifyPeriod:      24 * time.Hour,
+		BufferPoolSize:    64 * units.MiB,
+		ChecksumCacheSize: 128 * units.MiB,
+		HookTimeout:       time.Minute,
+		HookRetries:       3,
+		TLS:               pki.NewFiles("", "node"),
+	}
+}
+
+// LoadNode reads and validates a node.toml. It opens no other file.
+func LoadNode(path string) (*Node, error) {
+	node := NewDefaultNode()
+	if err := loadFile(path, node, "pair", "node", "listen_address", "peer_address"); err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+func (n *Node) resolvePaths(directory string) {
+	resolve(directory, &n.DataDirectory, &n.RunDirectory, &n.SnapshotDirectory)
+	resolveFiles(directory, &n.TLS)
+	if n.Witness.TLS == (pki.Files{}) {
+		n.Witness.TLS = n.TLS
+	}
+	resolveFiles(directory, &n.Witness.TLS)
+	for _, hook := range n.ListHooks() {
+		// As in a shell, a program name without a slash is looked up in PATH.
+		if len(hook) > 0 && strings.Contains(hook[0], "/") {
+			resolve(directory, &hook[0])
+		}
+	}
+}
+
+// ListHooks returns the argument vector of each hook, by its key.
+func (n *Node) ListHooks() map[string][]string {
+	return map[string][]string{"on_promote": n.OnPromote, "on_demote": n.OnDemote, "on_check": n.OnCheck, "on_quorum": n.OnQuorum, "on_divergence": n.OnDivergence}
+}
+
+// Validate returns an error that names each invalid key.
+func (n *Node) Validate() error {
+	problems := []error{
+		pki.ValidatePairName(n.Pair),
+		checkNotEmpty("data_directory", n.DataDirectory),
+		checkNotEmpty("run_directory", n.RunDirectory),
+		CheckSocketPath(n.VhostSocketPath("vm00")),
+		checkAddress("listen_address", n.ListenAddress, true),
+		checkAddress("peer_address", n.PeerAddress, false),
+		checkDuration("peer_timeout", n.PeerTimeout, 10*time.Millisecond, ""),
+		checkDuration("takeover_timeout", n.TakeoverTimeout, 2*n.PeerTimeout, " (twice peer_timeout)"),
+		checkDuration("io_hold_timeout", n.IOHoldTimeout, n.TakeoverTimeout, " (takeover_timeout)"),
+		checkDuration("disk_timeout", n.DiskTimeout, 100*time.Millisecond, ""),
+		checkDuration("verify_period", n.VerifyPeriod, time.Second, ""),
+		checkDuration("hook_timeout", n.HookTimeout, 10*time.Millisecond, ""),
+		checkSize("buffer_pool_size", n.BufferPoolSize, 4*units.MiB),
+		checkSize("checksum_cache_size", n.ChecksumCacheSize, units.MiB),
+		checkHook("on_promote", n.OnPromote),
+		checkHook("on_demote", n.OnDemote),
+		checkHook("on_check", n.OnCheck),
+		checkHook("on_quorum", n.OnQuorum),
+		checkHook("on_divergence", n.OnDivergence),
+		checkFiles("tls", n.TLS),
+		n.Witness.validate(),
+	}
+	if n.ListenAddress == n.PeerAddress {
+		problems = append(problems, fmt.Errorf("peer_address must differ from listen_address %q", n.ListenAddress))
+	}
+	if n.DegradedWrites != AllowDegradedWrites && n.DegradedWrites != RefuseDegradedWrites {
+		problems = append(problems, fmt.Errorf(`degraded_writes must be "allow" or "refuse", got %q`, n.DegradedWrites))
+	}
+	if n.Polling != BalancedPolling && n.Polling != LowestLatencyPolling && n.Polling != NoPolling {
+		problems = append(problems, fmt.Errorf(`polling must be "balanced", "lowest-latency" or "off", got %q`, n.Polling))
+	}
+	if n.VerifyRate != 0 {
+		problems = append(problems, checkSize("verify_rate", n.VerifyRate, units.MiB))
+	}
+	if n.HookRetries < 0 {
+		problems = append(problems, fmt.Errorf("hook_retries must not be negative, got %d", n.HookRetries))
+	}
+	if n.MetricsAddress != "" {
+		problems = append(problems, checkAddress("metrics_address", n.MetricsAddress, true))
+	}
+	return errors.Join(problems...)
+}
+
+// CheckMemory refuses buffers and caches that this host cannot hold. Unlike Validate, it suits only the node's own host.
+func (n *Node) CheckMemory() error {
+	var info unix.Sysinfo_t
+	if err := unix.Sysinfo(&info); err != nil {
+		return fmt.Errorf("read the size of the host's memory: %w", err)
+	}
+	memoryBytes := float64(info.Totalram) * float64(info.Unit)
+	if float64(n.BufferPoolSize+n.ChecksumCacheSize) > memoryBytes {
+		return fmt.Errorf("buffer_pool_size (%s) and checksum_cache_size (%s) must together fit in this host's memory (%s)",
+			units.BytesSize(float64(n.BufferPoolSize)), units.BytesSize(float64(n.ChecksumCacheSize)), units.BytesSize(memoryBytes))
+	}
+	return nil
+}
+
+// RequiresMetricsTLS reports that MetricsAddress is not a loopback address, so that
+// metrics must be served with pki.NewMetricsServerConfig.
+func (n *Node) RequiresMetricsTLS() bool {
+	host, _, _ := net.SplitHostPort(n.MetricsAddress)
+	return host != "localhost" && !net.ParseIP(host).IsLoopback()
+}
+
+// VolumeDirectory returns the directory of the volumes' images.
+func (n *Node) VolumeDirectory() string { return filepath.Join(n.DataDirectory, "volumes") }
+
+// ImagePath returns the default path of a volume's image.
+func (n *Node) ImagePath(volume string) string {
+	return filepath.Join(n.VolumeDirectory(), volume+".img")
+}
+
+// MetadataDirectory returns the directory of the node's metadata.
+func (n *Node) MetadataDirectory() string { return filepath.Join(n.DataDirectory, "metadata") }
+
+// GetSnapshotDirectory returns the directory of the snapshots' scratch files.
+func (n *Node) GetSnapshotDirectory() string {
+	return cmp.Or(n.SnapshotDirectory, filepath.Join(n.DataDirectory, "snapshots"))
+}
+
+// PIDPath returns the path of the file that holds the node's process ID.
+func (n *Node) PIDPath() string { return filepath.Join(n.RunDirectory, "node.pid") }
+
+// VolatileDirectory holds the state that outlives the daemon, but not the boot.
+func (n *Node) VolatileDirectory() string { return filepath.Join(n.RunDirectory, "volatile") }
+
+// NBDSocketPath returns the path of the NBD socket.
+func (n *Node) NBDSocketPath() string { return filepath.Join(n.RunDirectory, "nbd.sock") }
+
+// ControlSocketPath returns the path of the control API's socket.
+func (n *Node) ControlSocketPath() string { return filepath.Join(n.RunDirectory, "control.sock") }
+
+// VhostDirectory returns the directory of the vhost-user sockets.
+func (n *Node) VhostDirectory() string { return filepath.Join(n.RunDirectory, "vhost") }
+
+// VhostSocketPath returns the path of a volume's vhost-user socket. A long volume
+// name can make it fail CheckSocketPath.
+func (n *Node) VhostSocketPath(volume string) string {
+	return filepath.Join(n.VhostDirectory(), volume+".sock")
+}
+
+// CheckSocketPath refuses a path that is too long for a Unix socket.
+func CheckSocketPath(path string) error {
+	if len(path) > maxSocketPathLength {
+		return fmt.Errorf("socket path %q has %d bytes, and Linux allows %d: choose a shorter run_directory or volume name",
+			path, len(path), maxSocketPathLength)
+	}
+	return nil
+}
+
+func checkDuration(key string, value, minimum time.Duration, reason string) error {
+	if value < minimum {
+		return fmt.Errorf(`%s must be at least %v%s, got %v; write a duration with its unit, such as "3s"`, key, minimum, reason, value)
+	}
+	if value > maxDuration {
+		return fmt.Errorf("%s must be at most %v, got %v", key, maxDuration, value)
+	}
+	return nil
+}
+
+func checkSize(key string, value, minimum Size) error {
+	if value < minimum {
+		return fmt.Errorf("%s must be at least %s, got %d bytes", key, units.BytesSize(float64(minimum)), value)
+	}
+	return nil
+}
+
+func checkHook(key string, arguments []string) error {
+	if len(arguments) > 0 && arguments[0] == "" {
+		return fmt.Errorf("%s must start with a program name", key)
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package hooks
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/cpu"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/serve/attachment"
+)
+
+// maxOutputBytes bounds the end of a hook's output that is quoted.
+const maxOutputBytes = 1024
+
+// invocation is one run of a hook.
+type invocation struct {
+	event       string
+	arguments   []string
+	environment []string
+	input       []byte
+	// getRetryEnvironment, unless it is nil, replaces environment before each retry.
+	getRetryEnvironment func() []string
+	// result, unless it is nil, receives the standard output.
+	result io.Writer
+	// diesWithParent makes the kernel kill the hook's first process if this process crashes.
+	diesWithParent bool
+	// lock, unless it is nil, is inherited as file descriptor 3.
+	lock *os.File
+	// onStart, unless it is nil, receives the ID of the hook's first process.
+	onStart func(pid int)
+	// isRepeated means that the same run has just succeeded, so only a failure is logged.
+	isRepeated bool
+}
+
+// OffState tells a hook which definitions are off: those that are in PoweredOffVMs or use one of Volumes, unless their name is in RequiredVMs.
+type OffState struct {
+	Volumes, PoweredOffVMs, RequiredVMs []string
+}
+
+// mergeLater returns a state that keeps off the VMs of s and those of later. A VM that is off by s stays so, also if later requires it.
+func (s OffState) mergeLater(later OffState) OffState {
+	union := func(first, second []string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+	}
+	offVMs := union(s.PoweredOffVMs, later.PoweredOffVMs)
+	requiredVMs := slices.DeleteFunc(union(s.RequiredVMs, later.RequiredVMs), func(name string) bool { return slices.Contains(offVMs, name) })
+	return OffState{Volumes: union(s.Volumes, later.Volumes), PoweredOffVMs: offVMs, RequiredVMs: requiredVMs}
+}
+
+func (s OffState) formatEnvironment() []string {
+	return []string{
+		"TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(s.Volumes, " "),
+		"TWINDISK_POWERED_OFF_VMS=" + strings.Join(s.PoweredOffVMs, "\n"), "TWINDISK_REQUIRED_VMS=" + strings.Join(s.RequiredVMs, "\n"),
+	}
+}
+
+// newPromotion returns a run of on_promote that starts no VM which is off by offState.
+func newPromotion(cfg *config.Node, term uint64, offState OffState) invocation {
+	return invocation{event: promoteEvent, arguments: cfg.OnPromote, environment: append(offState.formatEnvironment(), formatTerm(term))}
+}
+
+func formatVMProcesses(cfg *config.Node) []string {
+	processes := attachment.ListProcesses(cfg.VolatileDirectory())
+	format := func(pids []int) string { return strings.Trim(fmt.Sprint(pids), "[]") }
+	return []string{
+		"TWINDISK_VM_PIDS=" + format(processes.Owners), "TWINDISK_NBD_DISKS=" + strings.Join(processes.NBDDisks, " "),
+		"TWINDISK_ATTACHED_PIDS=" + format(processes.Attached), "TWINDISK_DETACHED_PIDS=" + format(processes.Detached),
+		"TWINDISK_STARTED_VM_PIDS=" + format(processes.Started), "TWINDISK_STARTED_VHOST_PIDS=" + format(processes.StartedVhost),
+	}
+}
+
+func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
+	hook := invocation{event: demoteEvent, arguments: cfg.OnDemote, environment: []string{formatTerm(term)}}
+	if isPlanned {
+		hook.environment = append(hook.environment, "TWINDISK_PLANNED=1")
+		hook.diesWithParent = true // At its timeout it would force off the VMs that the next daemon has started again.
+	}
+	return hook
+}
+
+func formatTerm(term uint64) string { return "TWINDISK_TERM=" + strconv.FormatUint(term, 10) }
+
+// StopVMs runs a planned on_demote once, if there is one, and returns the end of its output.
+func StopVMs(ctx context.Context, cfg *config.Node, term uint64) (string, error) {
+	if len(cfg.OnDemote) == 0 {
+		return "", nil
+	}
+	return runProcess(ctx, cfg, newDemotion(cfg, term, true))
+}
+
+// CheckPrograms returns an error for each configured hook whose program the current user cannot execute.
+func CheckPrograms(cfg *config.Node) (err error) {
+	hooks := cfg.ListHooks()
+	for _, key := range slices.Sorted(maps.Keys(hooks)) {
+		err = errors.Join(err, checkProgram(key, hooks[key]))
+	}
+	return err
+}
+
+func checkProgram(key string, arguments []string) error {
+	if len(arguments) == 0 {
+		return nil
+	}
+	if _, err := exec.LookPath(arguments[0]); err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}
+
+// runProcess runs the hook in its own process group, which it kills when ctx ends
+// or hook_timeout passes. Processes that a finished hook left running stay.
+// It returns the end of a successful hook's output.
+func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
+	// With a pipe, a VM that inherited the output would get SIGPIPE after the node exits.
+	fd, err := unix.MemfdCreate("twindisk-hook-output", unix.MFD_CLOEXEC)
+	if err != nil {
+		return "", fmt.Errorf("create the output file: %w", err)
+	}
+	output := os.NewFile(uintptr(fd), "hook output")
+	defer output.Close()
+
+	ctx, cancel := context.WithTimeout(ctx, cfg.HookTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, hook.arguments[0], hook.arguments[1:]...)
+	command.Env = slices.Concat(
+		// A hook must not report to systemd in the node's name.
+		slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "NOTIFY_SOCKET=") }),
+		[]string{
+			"TWINDISK_EVENT=" + hook.event,
+			"TWINDISK_PAIR=" + cfg.Pair,
+			"TWINDISK_NODE=" + cfg.Node.String(),
+			"TWINDISK_RUN_DIRECTORY=" + cfg.RunDirectory,
+			"TWINDISK_VHOST_DIRECTORY=" + cfg.VhostDirectory(),
+			"TWINDISK_NBD_SOCKET=" + cfg.NBDSocketPath(),
+		},
+		formatVMProcesses(cfg),
+		hook.environment)
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
+	if hook.result != nil {
+		command.Stdout = hook.result
+	}
+	if hook.lock != nil {
+		command.ExtraFiles = []*os.File{hook.lock}
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if hook.diesWithParent {
+		runtime.LockOSThread() // The signal follows the end of the creating thread.
+		defer runtime.UnlockOSThread()
+		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	command.WaitDelay = time.Second
+	if hasOOMProtection() {
+		resetOOMScore(command)
+	}
+
+	run := func() error {
+		return cpu.RunUnrestricted(func() error {
+			if err := command.Start(); err != nil {
+				return err
+			}
+			if hook.onStart != nil {
+				hook.onStart(command.Process.Pid)
+			}
+			return command.Wait()
+		})
+	}
+	if hook.event == promoteEvent || hook.event == divergenceEvent {
+		err = runWithoutAmbientCapabilities(run)
+	} else {
+		err = run()
+	}
+	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
+		return readTail(output), nil
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("killed after hook_timeout (%v)", cfg.HookTimeout)
+	}
+	if tail := readTail(output); tail != "" {
+		return "", fmt.Errorf("%w, with output %q", err, tail)
+	}
+	return "", err
+}
+
+func readTail(file *os.File) string {
+	info, err := file.Stat()
+	if err != nil {
+		return ""
+	}
+	tail, _ := io.ReadAll(io.NewSectionReader(file, max(0, info.Size()-maxOutputBytes), maxOutputBytes))
+	return string(bytes.TrimSpace(tail))
+}

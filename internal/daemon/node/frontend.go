@@ -1,0 +1,359 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/clienthistory"
+	"twindisk/internal/control/export"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/hooks"
+	"twindisk/internal/daemon/metrics"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/congestion"
+	"twindisk/internal/serve/fdstore"
+	"twindisk/internal/serve/nbd"
+	"twindisk/internal/serve/snapshot"
+)
+
+// detachGrace lets a client that has just disconnected finish its requests before its volume counts as attached.
+const detachGrace = 500 * time.Millisecond
+
+// listenRetryInterval separates the attempts to create a volume's vhost-user sockets.
+const listenRetryInterval = time.Second
+
+// historyFlushTimeout bounds how long a stopping node keeps serving in order to store its client history.
+const historyFlushTimeout = 5 * time.Second
+
+// frontend serves the volumes to guests, and tells the hooks about changes of role.
+type frontend struct {
+	config   *config.Node
+	polling  *pollingSelector
+	logger   *slog.Logger
+	volatile store.VolatileStore
+	history  *clienthistory.Store
+	nbd      *nbd.Server
+	hooks    *hooks.Runner
+	recorder metrics.Recorder
+	domain   congestion.Domain
+
+	// connections keeps the connections of hypervisors while their volumes have no server.
+	connections *fdstore.Store
+
+	snapshots       *snapshot.Manager
+	snapshotReaders attachment.SnapshotReaders
+
+	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
+	mutex       sync.Mutex
+	exports     export.Set
+	servers     map[string]*volumeServer
+	isSuspended bool
+	// cancelGuestWatch is nil before the first promotion.
+	cancelGuestWatch context.CancelFunc
+}
+
+func openFrontend(settings *config.Node, polling *pollingSelector, files clienthistory.FileSystem, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
+	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
+	f.hooks.GetRetryOffState = f.getRetryOffState
+	f.history = clienthistory.NewStore(files, filepath.Join(settings.MetadataDirectory(), "clients"), settings.Node, logger)
+	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
+	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
+	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
+	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
+	return f, err
+}
+
+// ApplyExports implements export.Frontend.
+func (f *frontend) ApplyExports(set export.Set) {
+	f.polling.setSecondary(set.IsSecondary)
+	previous, obsolete := f.replaceExports(set)
+	if set.IsSecondary && !previous.IsSecondary {
+		f.logger.Info("this node is the secondary")
+		f.hooks.NotifyDemoted(set.Term)
+	}
+	var closing sync.WaitGroup
+	for _, server := range obsolete {
+		closing.Go(server.close)
+	}
+	closing.Wait()
+	if set.IsSecondary {
+		for _, name := range f.connections.ListNames() {
+			f.connections.Disconnect(name)
+		}
+	}
+	f.openServers()
+	if set.PromotionTerm != 0 && !set.HasSamePromotion(previous) {
+		f.logger.Info("this node serves as the primary", "promotion_term", set.PromotionTerm)
+		f.stopStaleGuests()
+		f.StartGuests()
+	}
+}
+
+// replaceExports returns the previous set, and the servers that the caller must close.
+func (f *frontend) replaceExports(set export.Set) (previous export.Set, obsolete []*volumeServer) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous, f.exports = f.exports, set
+	if !set.HasSamePromotion(previous) {
+		f.stopWatchingGuestsLocked()
+	}
+	for name, server := range f.servers {
+		if !set.HasSamePromotion(previous) || !slices.ContainsFunc(set.Volumes, func(volume export.Volume) bool { return volume.Device == server.volume.Device }) {
+			obsolete = append(obsolete, server)
+			delete(f.servers, name)
+		}
+	}
+	return previous, obsolete
+}
+
+func (f *frontend) openServers() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, volume := range f.exports.Volumes {
+		if server := f.servers[volume.Name]; server != nil {
+			if server.volume.Size != volume.Size && server.vhost != nil {
+				server.vhost.NotifyResize()
+			}
+			if server.volume.Limits != volume.Limits {
+				server.setLimits(volume.Limits)
+			}
+			server.volume = volume
+		} else if !f.isSuspended {
+			f.servers[volume.Name] = f.openServer(volume)
+		}
+	}
+}
+
+func (f *frontend) openServer(volume export.Volume) *volumeServer {
+	logger := f.logger.With("volume", volume.Name)
+	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder}
+	server.removeSnapshots = func() { f.snapshots.RemoveVolume(volume.Name) }
+	server.registry = attachment.Open(attachment.Options{
+		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
+		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: logger,
+		ForwardedDirectory: filepath.Join(f.config.DataDirectory, "forwarded"), History: f.history,
+	})
+	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
+	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
+	if err := f.listenVhostLocked(server, logger); err != nil {
+		logger.Error("cannot serve a volume over vhost-user, and will retry", "error", err)
+	}
+	return server
+}
+
+// listenVhostLocked repeats a failed attempt in the background, for as long as server is exported.
+func (f *frontend) listenVhostLocked(server *volumeServer, logger *slog.Logger) error {
+	name := server.volume.Name
+	err := server.listenVhost(f.config, f.connections, logger, func() error {
+		_, err := f.findServer(name, false)
+		return err
+	})
+	if err != nil {
+		time.AfterFunc(listenRetryInterval, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			if f.servers[name] == server && !f.isSuspended && f.listenVhostLocked(server, logger) == nil {
+				logger.Info("the volume is now served over vhost-user")
+			}
+		})
+	}
+	return err
+}
+
+// findServer returns the server of the volume with name, if a client may attach to it now.
+// Only the importer may attach to a volume whose import is unfinished, and to no other.
+func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case f.exports.IsSecondary:
+		return nil, fmt.Errorf("node %s is the secondary", f.config.Node)
+	case f.exports.PromotionTerm == 0 || f.isSuspended:
+		return nil, fmt.Errorf("node %s is not serving", f.config.Node)
+	case f.servers[name] == nil:
+		return nil, fmt.Errorf("volume %.60q does not exist", name)
+	case !isImporter && f.isImportingLocked(name):
+		return nil, fmt.Errorf("the import of volume %s is unfinished", name)
+	case isImporter && !f.isImportingLocked(name):
+		return nil, fmt.Errorf("volume %s has no unfinished import", name)
+	}
+	return f.servers[name], nil
+}
+
+func (f *frontend) isImportingLocked(name string) bool {
+	return f.servers[name].volume.IsImporting
+}
+
+// RemoveExport implements export.Frontend.
+func (f *frontend) RemoveExport(name string) error {
+	f.mutex.Lock()
+	server := f.servers[name]
+	f.mutex.Unlock()
+	if server == nil {
+		registry := f.loadRegistry(name)
+		defer registry.Close()
+		return registry.CloseForDeletion()
+	}
+	for deadline := time.Now().Add(detachGrace); server.registry.IsAttached() && time.Now().Before(deadline); {
+		time.Sleep(detachGrace / 50)
+	}
+	if err := server.registry.CloseForDeletion(); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	delete(f.servers, name)
+	f.mutex.Unlock()
+	server.close()
+	return nil
+}
+
+// loadRegistry returns the attachments of a volume without a server, such as an offline one, whose VM outlasts a daemon restart.
+func (f *frontend) loadRegistry(name string) *attachment.Registry {
+	return attachment.Load(attachment.Options{Name: name, Volatile: f.volatile, Logger: f.logger.With("volume", name)})
+}
+
+// ListNames implements nbd.Exports.
+func (f *frontend) ListNames() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.servers)), f.isImportingLocked)
+	for _, listed := range f.snapshots.List() {
+		if listed.State == admin.SnapshotReady {
+			names = append(names, listed.GetExportName())
+		}
+	}
+	return names
+}
+
+// Open implements nbd.Exports.
+func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
+	client := attachment.IdentifyNBDClient(request.PID, request.HasAllocationContext)
+	request.Name, client.Token = attachment.CutToken(request.Name)
+	volumeName, snapshotName, isSnapshot := strings.Cut(request.Name, admin.SnapshotSeparator)
+	volumeName, isImporter := strings.CutSuffix(volumeName, admin.ImportExportSuffix)
+	name, isQualified := attachment.ParseName(volumeName)
+	client.UsesQualifiedName, client.IsRestored = isQualified, request.IsRestored
+	if request.HasAllocationContext && !isImporter {
+		client.AssumeHypervisor()
+	}
+	server, err := f.findServer(name, isImporter && !client.IsVM())
+	if err != nil {
+		return nbd.Export{}, err
+	}
+	if isQualified && volumeName != server.registry.GetQualifiedName() {
+		return nbd.Export{}, fmt.Errorf("volume %.70q does not exist: another volume now has its name", volumeName)
+	}
+	if isSnapshot {
+		return f.openSnapshot(name, snapshotName, client, request.IsQuery)
+	}
+	opened, err := server.openNBD(client, request.IsQuery)
+	if err == nil && client.IsHypervisor && opened.IsWritable() {
+		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(server)
+	}
+	if err == nil && client.IsHypervisor && client.IsLibvirtDomain {
+		f.hooks.NotifyNBDAttachment()
+	}
+	return opened, err
+}
+
+func formatNBDStorePrefix(server *volumeServer) string {
+	return server.registry.GetQualifiedName() + "/nbd/"
+}
+
+// StopGuests implements pair.Frontend.
+func (f *frontend) StopGuests() error {
+	f.mutex.Lock()
+	term := f.exports.Term
+	f.stopWatchingGuestsLocked()
+	for _, server := range f.servers {
+		server.registry.SetExpectsRestart(len(f.config.OnDemote) > 0)
+	}
+	f.mutex.Unlock()
+	return f.hooks.StopGuests(term)
+}
+
+// StartGuests implements pair.Frontend.
+func (f *frontend) StartGuests() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.exports.PromotionTerm == 0 {
+		return
+	}
+	f.hooks.NotifyPromoted(f.exports.Term, f.getPromotionOffStateLocked())
+	f.watchStoppingGuestsLocked()
+}
+
+// GetClientHistory implements pair.Frontend.
+func (f *frontend) GetClientHistory() *clienthistory.Store { return f.history }
+
+// ReportDivergences implements pair.Frontend.
+func (f *frontend) ReportDivergences(reports []divergence.Report) {
+	f.hooks.NotifyDivergences(reports...)
+	const maxLogLines = 100
+	for _, report := range reports[:min(len(reports), maxLogLines)] {
+		f.logger.Error("divergence", "volume", report.Volume, "offset", report.Offset, "length", report.Length,
+			"cause", report.Cause, "damaged_node", report.DamagedNode, "repaired", report.Repaired)
+	}
+	if len(reports) > maxLogLines {
+		f.logger.Error("more divergences: see `twindisk verify report`", "count", len(reports)-maxLogLines)
+	}
+}
+
+// fillStatus adds what only the front ends know to status.
+func (f *frontend) fillStatus(status *admin.Status) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	status.ListenAddress, status.PeerAddress = f.config.ListenAddress, f.config.PeerAddress
+	f.fillSnapshotStatus(status)
+	f.fillGuestStatusLocked(status)
+	for index := range status.Volumes {
+		volume := &status.Volumes[index]
+		volume.QualifiedName = attachment.FormatQualifiedName(volume.Name, volume.ID)
+		if volume.VhostSocket = f.config.VhostSocketPath(volume.Name); volume.IsNameReused {
+			volume.VhostSocket = f.config.VhostSocketPath(volume.QualifiedName)
+		}
+		if server := f.servers[volume.Name]; server != nil {
+			volume.Attached = server.registry.IsAttached()
+			if server.vhost == nil {
+				status.AddVMProblem(fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
+			} else if server.vhost.HasDeadDisk() {
+				status.AddVMProblem(fmt.Sprintf("the VM of volume %s has lost its disk, because its QEMU has reconnected without a handshake: stop that process, and start the VM again", volume.Name))
+			}
+		} else if f.exports.PromotionTerm != 0 && volume.ReadySize > 0 {
+			registry := f.loadRegistry(volume.Name)
+			volume.Attached = registry.IsAttached()
+			registry.Close()
+		}
+	}
+}
+
+// suspend precedes a shutdown. VMs keep their unfinished requests for the next process.
+func (f *frontend) suspend() {
+	f.nbd.Suspend()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isSuspended = true
+	for _, server := range f.servers {
+		if server.vhost != nil {
+			server.vhost.Suspend()
+		}
+	}
+}
+
+func (f *frontend) close() error {
+	f.nbd.Close()
+	f.hooks.Close()
+	f.connections.Close()
+	return nil
+}

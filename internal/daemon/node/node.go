@@ -1,0 +1,330 @@
+// Package node assembles one server: the control plane on real disks and sockets,
+// the guests' front ends, and the operator's interfaces.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"twindisk/internal/base/cpu"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/logging"
+	"twindisk/internal/base/version"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/metrics"
+	"twindisk/internal/daemon/rpc"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/platform/transport"
+	"twindisk/internal/serve/vhostuser"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/witness"
+)
+
+const (
+	// stopTimeout bounds a clean shutdown. After it, the next start recovers as from a crash.
+	stopTimeout = 30 * time.Second
+	// prefaultDelay lets a restarted primary reconnect its guests first, whose mappings would wait for prefaultHeap.
+	prefaultDelay = 250 * time.Millisecond
+	// lockTimeout lets the previous process of this node finish exiting.
+	lockTimeout = 3 * time.Second
+	// statusCheckInterval bounds how late `fleet status` learns of a change.
+	statusCheckInterval = 500 * time.Millisecond
+)
+
+var errStartAbandoned = errors.New("the node was stopped during its start")
+
+// node holds what Run has opened.
+type node struct {
+	loops    *eventloop.Group
+	polling  *pollingSelector
+	disk     *store.Disk
+	config   *config.Node
+	logger   *slog.Logger
+	frontend *frontend
+	witness  *witness.Client
+	service  *service
+	// closers run in reverse order. They release what could hinder the next process; its exit releases the rest.
+	closers []func() error
+}
+
+// Run serves the node that settings describes until ctx ends, then shuts it down
+// cleanly. The process should exit when it returns.
+func Run(ctx context.Context, settings *config.Node) error {
+	logger := logging.New(os.Stderr, logging.Text, settings.LogLevel).With("pair", settings.Pair, "node", settings.Node)
+	slog.SetDefault(logger)
+	defer logging.Flush(logger)
+	tuneRuntime()
+	go growDescriptorTable()
+	n := &node{config: settings, logger: logger}
+	err := n.start(ctx)
+	if err == nil {
+		logger.Info("started", "version", version.Get())
+		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
+		go n.publishStatus(ctx)
+		time.AfterFunc(prefaultDelay, prefaultHeap)
+		<-ctx.Done()
+		err = n.stop()
+	} else if errors.Is(err, errStartAbandoned) {
+		logger.Info(err.Error())
+		err = nil
+	}
+	return n.close(err)
+}
+
+// close runs the closers, and joins their errors to err.
+func (n *node) close(err error) error {
+	for _, closer := range slices.Backward(n.closers) {
+		err = errors.Join(err, closer())
+	}
+	return err
+}
+
+func (n *node) start(ctx context.Context) error {
+	if err := n.claimDirectories(ctx); err != nil {
+		return err
+	}
+	// Its threads copy the descriptors of the locks, which therefore outlast a killed process's disk operations.
+	sentinels, err := transport.StartSentinelHolder()
+	if err != nil {
+		return err
+	}
+	revoked, err := pki.LoadRevocationList(n.config.TLS)
+	if err != nil {
+		return err
+	}
+	options, err := n.openEnvironment()
+	if err != nil {
+		return err
+	}
+	certificates, err := startCertificateMonitor(ctx, n.config)
+	if err != nil {
+		return err
+	}
+	options.GetCertificateExpiry, options.HoldSentinel = certificates.ownExpiry.Load, sentinels.Hold
+	space := &spaceMonitor{}
+	options.Host = host{n.frontend.hooks, space}
+	slowStart := make(chan struct{})
+	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
+	n.service = &service{space: space, pair: pair.New(options), frontend: n.frontend, certificates: certificates}
+	if err := n.startPair(ctx, slowStart); err != nil {
+		return err
+	}
+	go n.watchRevocations(ctx, revoked)
+	go space.run(ctx, n.config, n.service.getPairStatus)
+	n.frontend.hooks.StartChecks(n.frontend.getCheckOffState)
+	n.frontend.hooks.NotifyDivergences()
+	return nil
+}
+
+// startPair also opens the operator's interfaces. If slowStart is closed first, they show the progress
+// of the start, systemd sees the node as ready, and the end of ctx abandons the start.
+func (n *node) startPair(ctx context.Context, slowStart <-chan struct{}) error {
+	result := make(chan error, 1)
+	go func() {
+		_ = n.service.run(context.Background(), n.service.pair.LoadClientHistory) // It logs and omits unreadable files.
+		result <- n.service.run(context.Background(), n.service.pair.Start)
+	}()
+	select {
+	case err := <-result:
+		if err != nil {
+			return err
+		}
+		return n.listenForOperator()
+	case <-slowStart:
+	}
+	if err := n.listenForOperator(); err != nil {
+		return err
+	}
+	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady)
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return errStartAbandoned
+	}
+}
+
+func (n *node) listenForOperator() error {
+	server, err := rpc.Listen(n.config.ControlSocketPath(), n.service)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, server.Close)
+	if n.config.MetricsAddress == "" {
+		return nil
+	}
+	sources := metrics.Sources{GetStatus: n.service.GetStatus, ListHookFailures: n.frontend.hooks.ListFailures, Recorder: &n.frontend.recorder}
+	endpoint, err := metrics.Listen(n.config, sources, n.logger)
+	if err == nil {
+		n.closers = append(n.closers, endpoint.Close)
+	}
+	return err
+}
+
+// claimDirectories makes sure that no other process runs this node, and writes the PID file.
+func (n *node) claimDirectories(ctx context.Context) error {
+	settings := n.config
+	for directory, mode := range map[string]os.FileMode{settings.MetadataDirectory(): 0o700, settings.VolumeDirectory(): 0o700, settings.VhostDirectory(): 0o750} {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(directory), 0o750), os.MkdirAll(directory, mode)); err != nil {
+			return fmt.Errorf("create data_directory and run_directory: %w", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	// Two processes with one run directory would be one instance to the witness.
+	for _, path := range []string{filepath.Join(settings.MetadataDirectory(), "lock"), filepath.Join(settings.RunDirectory, "node.lock")} {
+		lock := flock.New(path)
+		if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+			return fmt.Errorf("lock %s, which another twindisk node may be using: %w", filepath.Dir(path), err)
+		}
+		n.closers = append(n.closers, lock.Unlock)
+	}
+	// A full run directory must not stop a restart, whose other files exist already.
+	if err := renameio.WriteFile(settings.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644); err != nil {
+		n.logger.Error("cannot write the PID file", "error", err)
+		_ = os.Remove(settings.PIDPath()) // After a crash, it names another process.
+		return nil
+	}
+	n.closers = append(n.closers, func() error { return os.Remove(settings.PIDPath()) })
+	return nil
+}
+
+// openStorage returns the options that need no network.
+func (n *node) openStorage() (options pair.Options, err error) {
+	settings := n.config
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	options = pair.Options{
+		PairName: settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
+		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
+		HasQuorumHook: len(settings.OnQuorum) > 0,
+		RequiresPeer:  settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
+		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: rand.New(rand.NewChaCha8(seed)), WallClock: time.Now,
+	}
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return options, err
+	}
+	options.BootID = string(bootID)
+	options.Volatile = store.RunDirectory{Path: settings.VolatileDirectory(), BootID: options.BootID}
+	if err = options.CreatePools(int64(settings.BufferPoolSize)); err != nil {
+		return options, err
+	}
+	if n.loops, err = eventloop.NewGroup(); err != nil {
+		return options, err
+	}
+	n.polling = &pollingSelector{loops: n.loops, setting: settings.Polling}
+	options.OnResyncChange = n.polling.setResyncing
+	options.OnResyncChange(false)
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
+	cpu.StartPlacement()
+	options.Executor, options.GroupLogLoop = n.loops.NewBackgroundLoop(), n.loops.NewBackgroundLoop()
+	options.NewExecutor = func() eventloop.Executor { return n.loops.NewLoop() }
+	disk, err := store.NewDisk()
+	if err != nil {
+		return options, err
+	}
+	n.disk, options.Files, disk.ControlLoop = disk, disk, options.Executor
+	if err = disk.PrepareMetadataDirectory(settings.MetadataDirectory()); err != nil {
+		return options, err
+	}
+	options.Files, options.ReserveSpace = wrapFileSystem(options.Files, settings), disk.ReserveSpace
+	options.FileSystemBytes = getFileSystemBytes(settings.MetadataDirectory())
+	return options, nil
+}
+
+func (n *node) openEnvironment() (options pair.Options, err error) {
+	settings := n.config
+	if options, err = n.openStorage(); err != nil {
+		return options, err
+	}
+	if options.Network, err = n.listenForPeer(); err != nil {
+		return options, err
+	}
+	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
+		return options, err
+	}
+	revisionRegion, err := options.Volatile.Map("witness-revision", witness.RevisionRegionSize)
+	if err != nil {
+		return options, err
+	}
+	n.witness.SetRevisionRegion(revisionRegion)
+	if n.frontend, err = openFrontend(settings, n.polling, n.disk, options.Volatile, n.logger); err != nil {
+		return options, err
+	}
+	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
+	options.Witness, options.Frontend = n.witness, n.frontend
+	return options, nil
+}
+
+func (n *node) listenForPeer() (transport.Network, error) {
+	settings := n.config
+	serverTLS, clientTLS, err := pki.NewReplicationConfigs(settings.TLS, settings.Pair, settings.Node)
+	if err != nil {
+		return nil, err
+	}
+	network, err := transport.Listen(transport.Options{
+		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress, AddressCachePath: filepath.Join(settings.RunDirectory, "peer-addresses.json"),
+		ServerTLS: serverTLS, ClientTLS: clientTLS, Plaintext: settings.Plaintext, Logger: n.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, func() error { network.Close(); return nil })
+	return network, nil
+}
+
+// publishStatus keeps the witness's summary of this node fresh until ctx ends.
+func (n *node) publishStatus(ctx context.Context) {
+	var published admin.Status
+	var publishedAt time.Time
+	for ; ctx.Err() == nil; awaitTick(ctx, statusCheckInterval) {
+		isDue := time.Since(publishedAt) > witness.StatusInterval
+		if isDue {
+			n.service.certificates.refreshFiles(ctx)
+		}
+		status, err := n.service.collectStatus(ctx)
+		hasChanged := status.State != published.State || status.Term != published.Term || status.CanFailOver != published.CanFailOver ||
+			status.WitnessReachable != published.WitnessReachable || status.HasVMProblem != published.HasVMProblem ||
+			status.IsChecking() != published.IsChecking()
+		// The control plane reports an unreachable witness.
+		if err == nil && (hasChanged || isDue) && n.witness.PublishStatus(status) == nil {
+			published, publishedAt = status, time.Now()
+		}
+	}
+}
+
+func (n *node) stop() error {
+	n.logger.Info("stopping")
+	n.frontend.history.Flush(historyFlushTimeout) // The guests would have to wait for these writes after suspend.
+	probeContext, cancelProbeWait := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancelProbeWait()
+	_ = n.service.run(probeContext, n.service.pair.StopProbe) // After its timeout, Stop waits for the read.
+	n.frontend.history.CancelClientWaits()                    // They are no progress of Stop, and CloseClientHistory stores their changes.
+	n.frontend.suspend()
+	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if err := n.service.run(ctx, n.service.pair.Stop); err != nil {
+		return fmt.Errorf("shut down cleanly: %w", err)
+	}
+	return n.service.run(context.Background(), n.service.pair.CloseClientHistory)
+}

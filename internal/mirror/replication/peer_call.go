@@ -1,0 +1,160 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/fifo"
+	"twindisk/internal/base/task"
+	"twindisk/internal/mirror/wire"
+	"twindisk/internal/storage/checksum"
+)
+
+// errLinkLost fails a request whose link has ended.
+var errLinkLost = fmt.Errorf("%w any more", ErrNoLink)
+
+// deepQueueLength is the number of a volume's requests in flight from which its small payloads take the lanes too.
+// They then delay no other volume's, and other cores encrypt them.
+const deepQueueLength = 8
+
+// peerCall is a request that awaits the secondary's replies.
+type peerCall struct {
+	// isReceived allows the local write, and isDone the acknowledgement.
+	isReceived, isDone bool
+	status             uint64
+	reply              []byte
+	// writeBytes is the size of the payload, and lane has borrowed that unless it is nil.
+	writeBytes int
+	lane       *lane
+	stallToken uint32
+	// onReply follows each reply, and the end of the link if that precedes Done.
+	onReply func()
+}
+
+// caller is the primary's end of one link.
+type caller struct {
+	*channel
+	// calls ends with the request of lastSequence. An answered request is nil until those before it are answered too.
+	calls        fifo.Queue[*peerCall]
+	lastSequence uint64
+	// pendingCount counts the requests that await their Done.
+	pendingCount int
+	// fragmentReportCount and hasVolumeReport belong to boundFragmentReports.
+	fragmentReportCount int
+	hasVolumeReport     bool
+}
+
+// start sends a request, whose sums and payload stay valid until Done or until the link ends.
+func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum, payload []byte) {
+	c.lastSequence++
+	*call = peerCall{onReply: call.onReply, writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
+	header.Sequence = c.lastSequence
+	c.calls.Push(call)
+	c.send(outgoingFrame{header: *header, sums: sums, payload: payload, call: call, prefersLane: c.pendingCount >= deepQueueLength})
+	c.pendingCount++
+}
+
+// notify sends a request that gets no reply.
+func (c *caller) notify(header wire.Header) { c.send(outgoingFrame{header: header}) }
+
+// run sends a request, and returns the payload of its Done.
+func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
+	call := &peerCall{}
+	c.beginCall(call, &header, sums, payload)
+	return c.awaitCall(t, call, &header)
+}
+
+// beginCall lets a task do its own part of a request before awaitCall, without a second task.
+func (c *caller) beginCall(call *peerCall, header *wire.Header, sums []checksum.Sum, payload []byte) {
+	call.onReply = func() {}
+	if !c.isDetached() {
+		c.start(call, header, sums, payload)
+	}
+}
+
+// awaitCall returns the payload of the call's Done.
+func (c *caller) awaitCall(t *task.Task, call *peerCall, header *wire.Header) ([]byte, error) {
+	if !call.isDone && !c.isDetached() {
+		t.Await(func(resume func()) {
+			call.onReply = func() {
+				if call.isDone || c.isDetached() {
+					c.volume.Defer(resume)
+				}
+			}
+		})
+	}
+	switch {
+	case !call.isDone:
+		return nil, errLinkLost
+	case call.status == wire.StatusOK:
+		return call.reply, nil
+	case header.Type == wire.Sync:
+		c.failPeer(call.status)
+		return nil, errLinkLost
+	case call.status == wire.StatusNoSpace:
+		return nil, fmt.Errorf("%w: the peer has %w", ErrPeerFailure, block.ErrNoSpace)
+	case header.Flags&wire.Repair != 0:
+		return nil, fmt.Errorf("%w, with status %d", ErrPeerFailure, call.status)
+	}
+	return nil, fmt.Errorf("%w on the peer, for blocks %d to %d", block.ErrIO, header.Blocks.First, header.Blocks.End())
+}
+
+func (c *caller) failPeer(status uint64) {
+	if status == wire.StatusNoSpace {
+		c.fail(fmt.Errorf("%w: the peer has %w", ErrPeerFailure, block.ErrNoSpace))
+		return
+	}
+	c.fail(fmt.Errorf("%w, with status %d", ErrPeerFailure, status))
+}
+
+func (c *caller) hasWrites() bool {
+	return slices.ContainsFunc(c.calls.Items(), func(call *peerCall) bool { return call != nil && call.writeBytes > 0 })
+}
+
+func (c *caller) detach() {
+	for _, call := range c.calls.Items() {
+		if call != nil {
+			c.volume.PeerStall.End(call.stallToken)
+			call.onReply()
+		}
+	}
+}
+
+// findCall returns nil unless the request of sequence awaits its Done.
+func (c *caller) findCall(sequence uint64) *peerCall {
+	calls := c.calls.Items()
+	if age := c.lastSequence - sequence; age < uint64(len(calls)) {
+		return calls[len(calls)-1-int(age)]
+	}
+	return nil
+}
+
+func (c *caller) removeCall(sequence uint64) {
+	c.calls.Items()[c.calls.Len()-1-int(c.lastSequence-sequence)] = nil
+	for c.calls.Len() > 0 && c.calls.Peek() == nil {
+		c.calls.Drop(1)
+	}
+}
+
+func (c *caller) handleReply(answer *reply) {
+	call := c.findCall(answer.sequence)
+	if call == nil {
+		c.fail(fmt.Errorf("unexpected reply to request %d", answer.sequence))
+		return
+	}
+	if !call.isReceived {
+		call.isReceived = true
+		c.volume.AnnounceWork(call.writeBytes)
+	}
+	if answer.isDone {
+		c.removeCall(answer.sequence)
+		c.pendingCount--
+		c.volume.PeerStall.End(call.stallToken)
+		if call.lane != nil {
+			call.lane.inFlightBytes.Add(-int64(call.writeBytes))
+		}
+		call.isDone, call.status, call.reply = true, answer.status, answer.payload
+	}
+	call.onReply()
+}

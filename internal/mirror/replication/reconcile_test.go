@@ -1,0 +1,70 @@
+package replication
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/bufferpool"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/format4/recovery"
+)
+
+func TestSoleNodeDecidesNoBlockOnceItIsOutdated(t *testing.T) {
+	for name, isOutdated := range map[string]bool{"current": false, "outdated": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			v := f.volume
+			f.host.Disk.DamageBlock(testPaths.Image, testBlocks.First)
+			if isOutdated {
+				require.NoError(t, f.run(v.Replica.MarkOutdated))
+			}
+			err := f.run(func(t *task.Task) error {
+				v.SetPolicy(Policy{Permission: membership.Permission{Serve: true, IsStandalone: true, RequiresSyncBeforeAck: true}})
+				_, err := v.Reconcile(t, Job{Blocks: testBlocks, Buffer: bufferpool.AllocateAligned(block.Size), LocalOnly: true})
+				return err
+			})
+			if isOutdated {
+				require.ErrorIs(t, err, ErrNoLink)
+				require.Empty(t, f.reports)
+			} else {
+				require.NoError(t, err)
+				require.Len(t, f.reports, 1)
+			}
+		})
+	}
+}
+
+func TestFullQuarantineStopsOnlyRepairByOperator(t *testing.T) {
+	for name, test := range map[string]struct {
+		chosen     *block.NodeID
+		limitBytes int64
+		isStopped  bool
+	}{
+		"repair with room":    {new(block.NodeB), block.Size, false},
+		"repair without room": {new(block.NodeB), block.Size - 1, true},
+		"resync without room": {nil, block.Size - 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			shared, content := f.volume.shared, bytes.Repeat([]byte{1}, block.Size)
+			shared.Quarantine = divergence.NewQuarantine(shared.Replicas.Files, "/quarantine", test.limitBytes)
+			r := &reconciliation{
+				volume: f.volume, job: Job{Blocks: testBlocks, Buffer: content, Chosen: test.chosen},
+				copies: [2][]recovery.Copy{{{Actual: checksum.Compute(content)}}, {{}}},
+			}
+			overwrite := plan{Decision: recovery.Decision{Action: recovery.Overwrite, Source: recovery.Peer, KeepsOverwritten: true}}
+			err := f.run(func(t *task.Task) error { return r.keepOverwritten(t, []plannedRun{{overwrite, testBlocks}}) })
+			if test.isStopped {
+				require.ErrorContains(t, err, "make room in the quarantine directory")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,215 @@
+package scan
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/mirror/latency"
+)
+
+const (
+	// Guests are idle once none of their requests has ended for idleTimeout. pollInterval spaces the reads of their meter.
+	idleTimeout, pollInterval = 500 * time.Millisecond, 5 * time.Millisecond
+	// The window of an idle node grows from minIdleWindow while chunks take at most maxIdleChunkDuration. That fills
+	// a disk, and bounds the wait of the next guest request.
+	minIdleWindow, maxIdleChunkDuration = 32, 100 * time.Millisecond
+	// After stallTimeout without progress, the chunks in flight count as hung, and no longer delay those of other scans.
+	// It also bounds the gap after a chunk.
+	stallTimeout = time.Second
+	// initialWindow applies until the first chunks have shown what their minimum rate needs.
+	initialWindow = 1.0 / 8
+)
+
+// Pacer admits the chunks of all scans of one node, in the order of their arrival. It is safe for concurrent use.
+type Pacer struct {
+	guests *latency.Meter
+
+	mutex              sync.Mutex
+	control            windowControl
+	idleWindow         float64
+	polledAt, activeAt time.Duration
+
+	waiters []*waiter
+	// load is the weight of the grants of this generation that are in flight.
+	load       float64
+	generation int
+	// progressAt dates the latest release, or the grant that followed it. The next grant follows gapEnd.
+	progressAt, gapEnd time.Duration
+	// settledAt is when the guests' requests that have queued behind the latest chunk should have ended.
+	settledAt time.Duration
+	// timerAt is when the earliest timer expires, unless that has passed.
+	timerAt time.Duration
+}
+
+// Grant permits the work on one chunk. The zero value needs no Release.
+type Grant struct {
+	scheduler  *task.Scheduler
+	weight     float64
+	startedAt  time.Duration
+	generation int
+	// hasNoDeadline means that the scan has no rate of its own.
+	hasNoDeadline bool
+	// isScattered means that the work is a resync's batch of scattered blocks.
+	isScattered bool
+}
+
+// waiter is a call of Acquire. The pacer's mutex guards its grant, which starts once isGranted is set.
+type waiter struct {
+	Grant
+	isGranted bool
+	woken     task.Condition
+}
+
+func (w *waiter) wake() { w.scheduler.Post(w.woken.Notify) }
+
+// NewPacer returns a pacer that is the only reader of guests.
+func NewPacer(guests *latency.Meter) *Pacer {
+	return &Pacer{guests: guests, control: windowControl{window: initialWindow, isPaused: true}, idleWindow: minIdleWindow, activeAt: -idleTimeout}
+}
+
+// getWeight returns the number of chunks for which work on sizeBytes counts.
+func getWeight(sizeBytes int64) float64 { return max(float64(sizeBytes)/block.MaxChunkSize, 1) }
+
+// Acquire waits until t, a task of scheduler, may read or copy sizeBytes. It returns
+// the zero Grant if shouldGiveUp, which it calls on that scheduler after each Tick, returns true.
+func (p *Pacer) Acquire(t *task.Task, scheduler *task.Scheduler, sizeBytes int64, shouldGiveUp func() bool) Grant {
+	w := &waiter{Grant: Grant{scheduler: scheduler, weight: getWeight(sizeBytes)}}
+	p.mutex.Lock()
+	p.waiters = append(p.waiters, w)
+	p.dispatch(scheduler, w)
+	p.mutex.Unlock()
+	t.WaitUntil(&w.woken, func() bool { return p.endWait(w, shouldGiveUp()) })
+	if !w.isGranted {
+		return Grant{}
+	}
+	return w.Grant
+}
+
+// endWait reports whether w has left the queue.
+func (p *Pacer) endWait(w *waiter, givesUp bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if givesUp && !w.isGranted {
+		p.waiters = slices.DeleteFunc(p.waiters, func(other *waiter) bool { return other == w })
+	}
+	return givesUp || w.isGranted
+}
+
+// Release follows the work that grant has permitted, on the same scheduler. At the
+// scan's minimum rate, that work and the gap after it would last for maxInterval.
+func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
+	if grant.scheduler == nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if grant.generation != p.generation {
+		return
+	}
+	now := grant.scheduler.Now()
+	duration := now - grant.startedAt
+	p.load, p.progressAt, p.settledAt = p.load-grant.weight, now, now+min(duration, stallTimeout)
+	if !grant.hasNoDeadline {
+		p.control.deadlineSampleCount = pausePeriod
+	}
+	p.control.noteChunk(duration, grant.weight*float64(duration)/float64(maxInterval), grant.isScattered)
+	switch {
+	case !p.isIdle(now):
+		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/p.control.getWindow()-1)), stallTimeout)
+	case duration <= maxIdleChunkDuration:
+		p.idleWindow = min(p.idleWindow+grant.weight, maxWindow)
+	default:
+		p.idleWindow = max(p.idleWindow-grant.weight, minIdleWindow)
+	}
+	p.dispatch(grant.scheduler, nil)
+}
+
+// Tick is called about ten times a second on any scheduler. It measures the guests while no scan runs.
+func (p *Pacer) Tick(scheduler *task.Scheduler) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.load > 0 && scheduler.Now() > p.progressAt+stallTimeout+2*p.control.withoutScans.p99.typical {
+		p.load = 0
+		p.generation++
+	}
+	if p.load == 0 && len(p.waiters) == 0 {
+		p.idleWindow = minIdleWindow
+	}
+	p.dispatch(scheduler, nil)
+	for _, w := range p.waiters {
+		w.wake()
+	}
+}
+
+func (p *Pacer) isIdle(now time.Duration) bool { return now >= p.activeAt+idleTimeout }
+
+// measureGuests ends the sample if it is complete.
+func (p *Pacer) measureGuests(now time.Duration) {
+	if now < p.polledAt+pollInterval {
+		return
+	}
+	control, wasIdle := &p.control, p.isIdle(now)
+	p.polledAt = now
+	if p.guests.Drain(&control.sample.Histogram) > 0 {
+		p.activeAt = now
+	}
+	switch {
+	case wasIdle || control.isPaused && control.sample.hasChunks:
+		// The requests may have waited for chunks that the window did not admit, or that preceded the pause.
+		control.sample = sample{startedAt: now}
+	case control.isSampleComplete(now):
+		control.finishSample(now)
+	}
+	control.sample.hasChunks = control.sample.hasChunks || p.load > 0 || now < p.settledAt
+}
+
+// dispatch starts the waiters that may, and wakes those other than caller.
+func (p *Pacer) dispatch(scheduler *task.Scheduler, caller *waiter) {
+	now := scheduler.Now()
+	p.measureGuests(now)
+	isIdle, window := p.isIdle(now), p.control.getWindow()
+	if isIdle {
+		window = p.idleWindow
+	}
+	for len(p.waiters) > 0 {
+		next := p.waiters[0]
+		switch {
+		case p.load > 0 && p.load+next.weight > window:
+			p.control.sample.wasLimited = true
+			return
+		case !isIdle && p.control.isPaused:
+			p.startTimer(scheduler, now, now+minSampleDuration/2)
+			return
+		case !isIdle && now < p.gapEnd:
+			p.control.sample.wasLimited = true
+			p.startTimer(scheduler, now, p.gapEnd)
+			return
+		}
+		if p.load == 0 {
+			p.progressAt = now
+		}
+		p.waiters, p.load, p.control.sample.hasChunks = slices.Delete(p.waiters, 0, 1), p.load+next.weight, true
+		next.isGranted, next.startedAt, next.generation = true, now, p.generation
+		if next != caller {
+			next.wake()
+		}
+	}
+}
+
+func (p *Pacer) startTimer(scheduler *task.Scheduler, now, dueAt time.Duration) {
+	if now < p.timerAt && p.timerAt <= dueAt {
+		return
+	}
+	p.timerAt = dueAt
+	scheduler.After(dueAt-now, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.timerAt == dueAt {
+			p.timerAt = 0
+		}
+		p.dispatch(scheduler, nil)
+	})
+}

@@ -1,0 +1,157 @@
+package scan
+
+import (
+	"slices"
+	"time"
+
+	"twindisk/internal/mirror/latency"
+)
+
+// journal/design/resync.md has the measurements behind these values.
+const (
+	// The window grows while scans raise the guests' median and p99 by less than growthRatio, and shrinks once they
+	// raise either by more than limitRatio. The nth change in one direction is by n times stepShare, up to maxStreak.
+	growthRatio, limitRatio = 1.2, 1.3
+	stepShare, maxStreak    = 0.05, 5
+	maxWindow               = 128
+	// Both ratios are lower by noDeadlineMargin while no scan has a deadline. Such scans follow a failure, which slows the guests
+	// during the pauses too: a resync's source makes each write durable, and after a power loss reads compare their blocks.
+	noDeadlineMargin = 0.1
+	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
+	saturationDepth = 64
+	// To keep their minimum rate, scans may run for minShare of the time on any disk. They may have up to
+	// maxFloor chunks in flight if those take maxQueueTime together, or one for each requestsPerChunk guest requests.
+	minShare, maxFloor, maxQueueTime, requestsPerChunk = 1.0 / 3, 2, time.Millisecond, 4
+	// A batch of scattered blocks takes about three times as long as a write, so one for each requestsPerBatch outpaces the guests.
+	requestsPerBatch = batchSize / 4
+
+	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
+	// disk it lasts for twice the guests' p99.
+	sampleRequestCount                                         = 500
+	minSampleDuration, sparseSampleDuration, maxSampleDuration = 20 * time.Millisecond, 200 * time.Millisecond, time.Second
+	// Scans pause for one of pausePeriod samples. The latest historyLength samples of each kind are compared.
+	pausePeriod, historyLength = 8, 5
+)
+
+// windowControl chooses how many chunks may be in flight beside guests. It compares the guests' latency during scans with
+// that during pauses, and so needs no knowledge of the disks, the link or the load.
+type windowControl struct {
+	// window is the average number of chunks in flight that the guests' latency allows. Below 1, a gap follows each chunk.
+	window float64
+	// floor is the one that the scans get for their minimum rate.
+	floor float64
+	// guestDepth is the average number of the guests' requests in flight while no scan runs, which is what scans cannot raise.
+	guestDepth float64
+	// streak counts the consecutive increases of the window, or if it is negative the decreases.
+	streak int
+
+	// deadlineSampleCount is the number of coming samples that count as those of a scan with a deadline.
+	deadlineSampleCount int
+
+	// isPaused means that no chunk may start.
+	isPaused bool
+	sample   sample
+	// scanSampleCount counts the samples since the last one without scans.
+	scanSampleCount         int
+	withScans, withoutScans history
+}
+
+// sample is the guests' requests in one interval.
+type sample struct {
+	latency.Histogram
+	startedAt time.Duration
+	// hasChunks means that a chunk was in flight, and wasLimited that one waited for the window.
+	hasChunks, wasLimited bool
+}
+
+// getWindow returns the average number of chunks that may be in flight.
+func (c *windowControl) getWindow() float64 {
+	return min(max(c.window, c.floor), maxWindow)
+}
+
+// noteChunk follows a chunk that took duration, and would have kept its scan's minimum rate with a window of neededWindow.
+func (c *windowControl) noteChunk(duration time.Duration, neededWindow float64, isScattered bool) {
+	const newestShare = 1.0 / 8
+	allowedWindow := max(minShare, min(float64(maxQueueTime)/float64(max(duration, 1)), maxFloor), c.guestDepth/requestsPerChunk)
+	if isScattered {
+		allowedWindow = max(allowedWindow, c.guestDepth/requestsPerBatch)
+	}
+	c.floor += (min(neededWindow, allowedWindow) - c.floor) * newestShare
+}
+
+func (c *windowControl) isSampleComplete(now time.Duration) bool {
+	elapsed := now - c.sample.startedAt
+	if elapsed < min(max(minSampleDuration, 2*c.withoutScans.p99.typical), maxSampleDuration) {
+		return false
+	}
+	return c.sample.Count >= sampleRequestCount || elapsed >= sparseSampleDuration && (c.sample.Count > 0 || c.isPaused)
+}
+
+// finishSample starts the next sample.
+func (c *windowControl) finishSample(now time.Duration) {
+	depth := float64(c.sample.GetSum()) / float64(now-c.sample.startedAt)
+	if c.sample.hasChunks {
+		c.scanSampleCount++
+		c.withScans.add(&c.sample.Histogram)
+		c.adjustWindow(depth >= saturationDepth)
+		c.deadlineSampleCount = max(c.deadlineSampleCount-1, 0)
+	} else {
+		c.scanSampleCount, c.guestDepth = 0, depth
+		c.withoutScans.add(&c.sample.Histogram)
+	}
+	c.isPaused, c.sample = c.scanSampleCount >= pausePeriod-1, sample{startedAt: now}
+}
+
+func (c *windowControl) adjustWindow(isSaturated bool) {
+	c.window = c.getWindow()
+	// The window changes only if the latest sample agrees with the typical one.
+	typical, latest := c.withScans.compare(&c.withoutScans)
+	// A sample says nothing about a window that the scans have not filled.
+	isUnused := !c.sample.wasLimited && c.window > 1
+	if c.deadlineSampleCount == 0 {
+		typical, latest = typical+noDeadlineMargin, latest+noDeadlineMargin
+	}
+	switch {
+	case isSaturated:
+		c.window, c.streak = c.window/2, 0
+	case min(typical, latest) > limitRatio || isUnused:
+		c.streak = max(min(c.streak, 0)-1, -maxStreak)
+		c.window /= 1 - stepShare*float64(c.streak)
+	case max(typical, latest) <= growthRatio:
+		c.streak = min(max(c.streak, 0)+1, maxStreak)
+		c.window *= 1 + stepShare*float64(c.streak)
+	}
+}
+
+// history holds the latest samples of one kind.
+type history struct{ median, p99 series }
+
+func (h *history) add(histogram *latency.Histogram) {
+	if histogram.Count > 0 {
+		h.median.add(histogram.GetQuantile(0.5))
+		h.p99.add(histogram.GetQuantile(0.99))
+	}
+}
+
+// compare returns the ratios of the typical and of the latest sample to the typical one of baseline. They include
+// the median, which shows queueing even where stalls of the host hide it in the p99.
+func (h *history) compare(baseline *history) (typical, latest float64) {
+	divide := func(median, p99 time.Duration) float64 {
+		return max(float64(median)/float64(max(baseline.median.typical, 1)), float64(p99)/float64(max(baseline.p99.typical, 1)))
+	}
+	return divide(h.median.typical, h.p99.typical), divide(h.median.latest, h.p99.latest)
+}
+
+// series holds one quantile of the latest samples. Their median is typical, so a stall with another cause changes nothing.
+type series struct {
+	values          []time.Duration
+	typical, latest time.Duration
+}
+
+func (s *series) add(value time.Duration) {
+	if len(s.values) == historyLength {
+		s.values = slices.Delete(s.values, 0, 1)
+	}
+	s.values = append(s.values, value)
+	s.typical, s.latest = slices.Sorted(slices.Values(s.values))[(len(s.values)-1)/2], value
+}

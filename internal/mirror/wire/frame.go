@@ -1,0 +1,211 @@
+// Package wire defines the binary frames that the two nodes send on their link.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/format4/writelog"
+)
+
+// Type is the type of a frame.
+type Type uint8
+
+// The primary sends the request types, and the secondary the reply types.
+const (
+	// Write carries the checksums of whole blocks, and then their content. It gets Received, then Done.
+	Write Type = iota + 1
+	// Zero makes a range read as zeros. It gets Received, then Done.
+	Zero
+	// SetSums carries checksums that replace those in the table. It gets Received, then Done.
+	SetSums
+	// Flush closes an epoch, and starts a checkpoint at Position.
+	Flush
+	// Checkpoint starts one at Position without closing an epoch, and a later Sync continues it. It gets no reply.
+	Checkpoint
+	// Sync makes the writes up to Position durable, all of which are done.
+	Sync
+	// Synced states that the primary has synced the writes up to Position. It
+	// precedes every write of the next epoch, and gets no reply. With FUA, it covers only the write at Position.
+	Synced
+	// Compared states that a range is equal on both nodes. It gets no reply.
+	Compared
+	// Examine asks for a description of each block, with Argument as the digest seed.
+	Examine
+	// Fetch asks for the content of blocks.
+	Fetch
+	// Map asks for the ranges that may hold data.
+	Map
+	// Screen asks for a digest of each chunk of a range, with Argument as the seed.
+	Screen
+	// Received states that the secondary's log has the request's record.
+	Received
+	// Done completes a request, with a Status in Argument. It implies Received.
+	Done
+)
+
+// Flags modify a frame.
+type Flags uint8
+
+// The flags of a frame.
+const (
+	// FUA makes a write durable before Done.
+	FUA Flags = 1 << iota
+	// KeepAllocated forbids a Zero to deallocate.
+	KeepAllocated
+	// Repair marks a write of resync or repair, which is exempt from the epoch order.
+	Repair
+	// Rejects marks a SetSums for blocks without a good copy.
+	Rejects
+	// Hole marks a Compared for a range that is a hole on both nodes.
+	Hole
+	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
+	MayDecline
+	// Postpones adds to Rejects that the node has missed the write with those checksums, and is not known to be damaged.
+	// Without Rejects, it marks the checksums of rejected copies that stand if no node has that write.
+	Postpones
+	// LacksAcknowledged adds to Rejects that the node has lost an acknowledged write while it was listed, and that its peer has kept it.
+	LacksAcknowledged
+)
+
+// The results that a Done frame carries.
+const (
+	StatusOK uint64 = iota
+	StatusIOError
+	StatusNoSpace
+)
+
+const (
+	// HeaderSize is the length of an encoded Header.
+	HeaderSize = 56
+	// MaxBlockCount is the most blocks that one payload carries or describes.
+	MaxBlockCount = block.MaxChunkSize / block.Size
+	// MaxFrameSize bounds the result of GetFrameSize.
+	MaxFrameSize = HeaderSize + 4*MaxBlockCount + block.MaxChunkSize
+)
+
+// ErrDigest reports a frame that changed between the two nodes' memory.
+var ErrDigest = errors.New("frame digest mismatch")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Header precedes each frame's payload.
+type Header struct {
+	Type  Type
+	Flags Flags
+	// Lane is the number of the lane that carries the payload of a Write. With 0, the payload follows the header.
+	Lane     uint8
+	VolumeID uint64
+	// Sequence numbers the volume's requests. A reply repeats its request's.
+	Sequence uint64
+	Blocks   rangeset.Range
+	Position writelog.Position
+	Argument uint64
+	// PayloadLength excludes the checksums that follow the header of a Write or SetSums.
+	PayloadLength int
+	// PayloadDigest covers those checksums, which cover the payload, or else the payload itself.
+	PayloadDigest uint32
+}
+
+// Encode writes the header, with a digest of its own.
+func (h *Header) Encode(buffer *[HeaderSize]byte) {
+	binary.LittleEndian.PutUint32(buffer[0:], uint32(h.Type)|uint32(h.Flags)<<8|uint32(h.Lane)<<16)
+	binary.LittleEndian.PutUint32(buffer[4:], uint32(h.PayloadLength))
+	binary.LittleEndian.PutUint64(buffer[8:], h.Sequence)
+	binary.LittleEndian.PutUint32(buffer[16:], uint32(h.Blocks.First))
+	binary.LittleEndian.PutUint32(buffer[20:], uint32(h.Blocks.Count))
+	binary.LittleEndian.PutUint64(buffer[24:], h.Argument)
+	binary.LittleEndian.PutUint32(buffer[32:], h.PayloadDigest)
+	binary.LittleEndian.PutUint64(buffer[36:], uint64(h.Position))
+	binary.LittleEndian.PutUint64(buffer[44:], h.VolumeID)
+	binary.LittleEndian.PutUint32(buffer[52:], digestHeader(buffer))
+}
+
+// Decode parses and validates what Encode wrote.
+func (h *Header) Decode(buffer *[HeaderSize]byte) error {
+	if binary.LittleEndian.Uint32(buffer[52:]) != digestHeader(buffer) {
+		return fmt.Errorf("%w in a header", ErrDigest)
+	}
+	*h = Header{
+		Type:          Type(buffer[0]),
+		Flags:         Flags(buffer[1]),
+		Lane:          buffer[2],
+		PayloadLength: int(binary.LittleEndian.Uint32(buffer[4:])),
+		VolumeID:      binary.LittleEndian.Uint64(buffer[44:]),
+		Sequence:      binary.LittleEndian.Uint64(buffer[8:]),
+		Blocks: rangeset.Range{
+			First: int64(binary.LittleEndian.Uint32(buffer[16:])),
+			Count: int64(binary.LittleEndian.Uint32(buffer[20:])),
+		},
+		Position:      writelog.Position(binary.LittleEndian.Uint64(buffer[36:])),
+		Argument:      binary.LittleEndian.Uint64(buffer[24:]),
+		PayloadDigest: binary.LittleEndian.Uint32(buffer[32:]),
+	}
+	if !h.isWellFormed() {
+		return fmt.Errorf("malformed frame: type %d with %d blocks and a payload of %d bytes", h.Type, h.Blocks.Count, h.PayloadLength)
+	}
+	return nil
+}
+
+func (h *Header) isWellFormed() bool {
+	count := int(h.Blocks.Count)
+	isChunk := count > 0 && count <= MaxBlockCount
+	if h.Lane != 0 && h.Type != Write {
+		return false
+	}
+	switch h.Type {
+	case Write:
+		return isChunk && h.PayloadLength == count*block.Size
+	case SetSums, Examine, Fetch:
+		return isChunk && h.PayloadLength == 0
+	case Zero, Map, Screen, Compared:
+		return count > 0 && h.PayloadLength == 0
+	case Flush, Checkpoint, Sync, Synced, Received:
+		return h.PayloadLength == 0
+	case Done:
+		return h.PayloadLength <= block.MaxChunkSize
+	}
+	return false
+}
+
+func digestHeader(buffer *[HeaderSize]byte) uint32 {
+	return Digest(buffer[:HeaderSize-4])
+}
+
+// Digest returns the PayloadDigest of content.
+func Digest(content []byte) uint32 { return crc32.Checksum(content, castagnoli) }
+
+// GetSumsLength returns the number of bytes of checksums between the header and the payload.
+func (h *Header) GetSumsLength() int {
+	if h.Type == Write || h.Type == SetSums {
+		return 4 * int(h.Blocks.Count)
+	}
+	return 0
+}
+
+// GetFrameSize returns the number of bytes of the header and of what follows it on the same connection.
+func (h *Header) GetFrameSize() int {
+	if h.Lane != 0 {
+		return HeaderSize + h.GetSumsLength()
+	}
+	return HeaderSize + h.GetSumsLength() + h.PayloadLength
+}
+
+// AppendFrame appends header, sums and payload to output. It sets the header's PayloadDigest.
+func AppendFrame(output []byte, header *Header, sums []checksum.Sum, payload []byte) []byte {
+	start := len(output)
+	output = AppendSums(slices.Grow(output, HeaderSize)[:start+HeaderSize], sums)
+	if len(sums) > 0 {
+		header.PayloadDigest = Digest(output[start+HeaderSize:])
+	} else {
+		header.PayloadDigest = Digest(payload)
+	}
+	header.Encode((*[HeaderSize]byte)(output[start:]))
+	return append(output, payload...)
+}

@@ -1,0 +1,226 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/eventloop"
+)
+
+const (
+	// maxBlockingCount bounds the threads that one file occupies.
+	maxBlockingCount = 4
+	// noSpaceTimeout bounds the sum of an operation's retry delays. Time spent queued does not
+	// count, so that a backlog cannot reduce the number of attempts.
+	noSpaceTimeout = 800 * time.Millisecond
+	minRetryDelay  = time.Millisecond
+	maxRetryDelay  = 100 * time.Millisecond
+)
+
+var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to", "list extents of", "extend", "get the size of", "allocate"}
+
+// file routes each operation to the cheapest path that cannot block its executor:
+// a copy for tmpfs, the AIO queue for a disk, and otherwise a thread.
+// Only the executor uses its mutable state.
+type file struct {
+	path       string
+	descriptor *descriptor
+	queue      *aioQueue // Nil if the file does not use AIO.
+	executor   eventloop.Executor
+
+	share aioShare
+	// waiting holds the requests beyond maxBlockingCount.
+	waiting       requestList
+	blockingCount int
+
+	syncer         *syncer
+	isWriteThrough bool
+}
+
+// request is the state of one Op in flight. Its callbacks are bound once.
+type request struct {
+	file *file
+	op   *Op
+	next *request
+	err  error
+
+	queue     *aioQueue
+	control   aioControlBlock
+	aioResult int64
+	isRefused bool
+	// isDurable means that the kernel has synced the write.
+	isDurable bool
+
+	totalRetryDelay time.Duration
+
+	performFn, onBlockingDoneFn, onSlotFreedFn, onResultFn, startBlockingFn func()
+}
+
+// requestPool holds values of type *request. All files share it, so that the few requests in use stay in the CPU's cache.
+var requestPool sync.Pool
+
+// requestList is a FIFO queue.
+type requestList struct{ head, tail *request }
+
+func (l *requestList) push(r *request) {
+	if l.head == nil {
+		l.head = r
+	} else {
+		l.tail.next = r
+	}
+	l.tail = r
+}
+
+// pop returns nil if the list is empty.
+func (l *requestList) pop() *request {
+	r := l.head
+	if r != nil {
+		l.head, r.next = r.next, nil
+	}
+	return r
+}
+
+func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
+	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
+	f.isWriteThrough = descriptor.isWriteThrough()
+	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
+	return f
+}
+
+// Submit implements File.
+func (f *file) Submit(op *Op) {
+	op.keepsClean = f.canStayClean()
+	if r := f.getRequest(op); op.Kind == Sync {
+		f.syncer.add(r)
+	} else {
+		r.start()
+	}
+}
+
+// Close implements File.
+func (f *file) Close() error {
+	f.descriptor.reserve.removeFile()
+	if err := unlockAndClose(f.descriptor.fd); err != nil {
+		return fmt.Errorf("close %s: %w", f.path, err)
+	}
+	return nil
+}
+
+func (f *file) getRequest(op *Op) *request {
+	r, isReused := requestPool.Get().(*request)
+	if !isReused {
+		r = &request{}
+		r.performFn, r.onBlockingDoneFn, r.onSlotFreedFn = r.perform, r.onBlockingDone, r.onSlotFreed
+		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
+	}
+	r.file, r.op, r.err, r.totalRetryDelay = f, op, nil, 0
+	r.isRefused, r.isDurable = false, false
+	return r
+}
+
+func (r *request) start() {
+	f, kind := r.file, r.op.Kind
+	switch {
+	case kind != Read && kind != Write && kind != Sync:
+		r.startBlocking()
+	case r.op.Process != nil:
+		f.executor.Offload(r.readAndProcess, r.onResultFn)
+	case f.descriptor.medium == memoryFile:
+		r.perform()
+		f.executor.Defer(r.onResultFn)
+	case f.queue == nil:
+		r.startBlocking()
+	default:
+		f.queue.enqueue(r)
+	}
+}
+
+func (r *request) readAndProcess() {
+	r.perform()
+	if r.err == nil {
+		r.op.Process()
+	}
+}
+
+// onAIODone repeats the operation on a thread if it was refused, would have blocked, was short or lacked space.
+func (r *request) onAIODone() {
+	errno := unix.Errno(max(-r.aioResult, 0))
+	switch {
+	case r.aioResult == int64(len(r.op.Data)):
+		r.isDurable = r.op.isSyncingWrite()
+		r.complete(nil)
+	case r.op.Kind == Sync && !r.isRefused:
+		r.complete(errno) // A second sync would not report the failure again.
+	case errno == unix.EOPNOTSUPP:
+		r.file.queue = nil // The file system lacks RWF_NOWAIT.
+		r.startBlocking()
+	case r.isRefused || errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.ENOSPC:
+		r.startBlocking()
+	default:
+		r.complete(errno)
+	}
+}
+
+func (r *request) startBlocking() {
+	f := r.file
+	if f.blockingCount == maxBlockingCount {
+		f.waiting.push(r)
+		return
+	}
+	f.blockingCount++
+	f.descriptor.overwrites.countThreadOperation(r.op, 1)
+	f.executor.Offload(r.performFn, r.onBlockingDoneFn)
+}
+
+func (r *request) perform() {
+	r.err = r.file.descriptor.perform(r.op)
+	r.isDurable = r.err == nil && r.op.Kind == Write && r.op.IsDurable
+}
+
+func (r *request) onBlockingDone() {
+	r.file.blockingCount--
+	r.file.descriptor.overwrites.countThreadOperation(r.op, -1)
+	if next := r.file.waiting.pop(); next != nil {
+		next.startBlocking()
+	}
+	r.onResult()
+}
+
+// onResult handles the result of perform.
+func (r *request) onResult() {
+	if !errors.Is(r.err, unix.ENOSPC) || r.op.Kind == Sync || !r.scheduleRetry() {
+		r.complete(r.err)
+	}
+}
+
+// scheduleRetry returns false once noSpaceTimeout has elapsed. ext4 reports ENOSPC
+// while its free blocks are preallocated to other parts of sparse files.
+func (r *request) scheduleRetry() bool {
+	if r.totalRetryDelay >= noSpaceTimeout || errors.Is(r.err, errStillFull) {
+		r.file.descriptor.wasFull.Store(true)
+		return false
+	}
+	delay := min(max(r.totalRetryDelay, minRetryDelay), maxRetryDelay)
+	r.totalRetryDelay += delay
+	r.file.executor.After(delay, r.startBlockingFn)
+	return true
+}
+
+func (r *request) complete(err error) {
+	f, op := r.file, r.op
+	if err != nil && op.Kind != Sync && op.Kind != Extend {
+		err = fmt.Errorf("%s %s at offset %d: %w", kindNames[op.Kind], f.path, op.Offset, err)
+	} else if err != nil {
+		err = fmt.Errorf("%s %s: %w", kindNames[op.Kind], f.path, err)
+	}
+	if !r.isDurable && op.Kind != Read && op.Kind != Sync && op.Kind != ListExtents && op.Kind != GetSize {
+		f.syncer.noteChange(op, err)
+	}
+	op.Err, r.op = err, nil
+	requestPool.Put(r)
+	op.OnDone()
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/block"
+)
+
+// countFlushes returns the number of cache flushes that device has completed.
+func countFlushes(t *testing.T, device string) int {
+	content, err := os.ReadFile(filepath.Join("/sys/block", filepath.Base(device), "stat"))
+	require.NoError(t, err)
+	count, err := strconv.Atoi(strings.Fields(string(content))[15])
+	require.NoError(t, err)
+	return count
+}
+
+func TestEveryChangeIsFlushedOnceItsSyncEnds(t *testing.T) {
+	f, device := newFixture(t), attachLoopDevice(t, createTemporaryDirectory(t, "/dev/shm"), imageSize)
+	image, data := f.openFile(device, imageSize), allocateBuffer(t, block.Size, 1)
+	f.requireSuccess(image, &Op{Kind: Sync})
+	for range 2 {
+		for _, change := range []Op{{Kind: Write, Data: data, PrecedesSync: true}, {Kind: Write, Data: data}, {Kind: WriteZeros, Length: block.Size}} {
+			flushCount := countFlushes(t, device)
+			f.requireSuccess(image, &change)
+			f.requireSuccess(image, &Op{Kind: Sync})
+			require.Greater(t, countFlushes(t, device), flushCount, "kind %d, PrecedesSync %t", change.Kind, change.PrecedesSync)
+		}
+	}
+}
+
+func TestSyncIsSkippedOnlyAfterDurableWrites(t *testing.T) {
+	f := newFixture(t)
+	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), 0).(*file)
+	syncCount := 0
+	image.syncer = newSyncer(func(op *Op) {
+		syncCount++
+		image.getRequest(op).start()
+	})
+	// finishWrite passes result to a write as if the kernel had returned it.
+	finishWrite := func(precedesSync bool, result int64) {
+		f.loop.Call(func() {
+			r := image.getRequest(&Op{Kind: Write, Data: make([]byte, block.Size), PrecedesSync: precedesSync, OnDone: func() {}})
+			r.aioResult = result
+			r.onAIODone()
+		})
+	}
+	for _, step := range []struct {
+		precedesSync  bool
+		expectedCount int
+	}{{true, 1}, {true, 1}, {false, 2}, {true, 2}} { // An earlier process may have left unsynced writes.
+		finishWrite(step.precedesSync, block.Size)
+		f.requireSuccess(image, &Op{Kind: Sync})
+		require.Equal(t, step.expectedCount, syncCount)
+	}
+
+	// The failure may be that of the write's own sync, which covered the write before it.
+	finishWrite(false, block.Size)
+	finishWrite(true, -int64(unix.EIO))
+	sync := &Op{Kind: Sync}
+	f.runOps(image, sync)
+	require.ErrorIs(t, sync.Err, unix.EIO)
+	f.requireSuccess(image, sync)
+}
+
+func TestDurableWriteIsFlushedWithoutSync(t *testing.T) {
+	f, device := newFixture(t), attachLoopDevice(t, createTemporaryDirectory(t, "/dev/shm"), imageSize)
+	image, data := f.openFile(device, imageSize).(*file), allocateBuffer(t, block.Size, 1)
+	for _, queue := range []*aioQueue{image.queue, nil} {
+		f.loop.Call(func() { image.queue = queue })
+		flushCount := countFlushes(t, device)
+		f.requireSuccess(image, &Op{Kind: Write, Data: data, IsDurable: true})
+		require.Greater(t, countFlushes(t, device), flushCount, "uses AIO: %t", queue != nil)
+	}
+}

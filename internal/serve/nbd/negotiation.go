@@ -1,0 +1,254 @@
+package nbd
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"twindisk/internal/base/block"
+)
+
+// maxOptionSize bounds the option data that is buffered. Longer data, up to
+// maxPayloadSize, is discarded and refused.
+const maxOptionSize = 4 * maxStringLength
+
+// session is the result of a negotiation.
+type session struct {
+	name   string
+	export Export
+	// structured and hasAllocationContext enable structured replies and block status.
+	structured, hasAllocationContext bool
+}
+
+// negotiation is the server side of the fixed newstyle handshake. It never reads
+// ahead, so requests that follow the last option stay in the socket.
+type negotiation struct {
+	session
+	conn       io.ReadWriter
+	listNames  func() []string
+	openExport func(request OpenRequest) (Export, error)
+	noZeroes   bool
+	// contextExportName is the export for which the allocation context was selected.
+	contextExportName string
+	// selected is true once session.export is open.
+	selected bool
+
+	option uint32
+	output []byte
+}
+
+// negotiate returns a session whose export the caller must release. It returns io.EOF
+// if the client leaves without choosing an export.
+func negotiate(conn io.ReadWriter, listNames func() []string, openExport func(request OpenRequest) (Export, error)) (session, error) {
+	n := negotiation{conn: conn, listNames: listNames, openExport: openExport}
+	err := n.greet()
+	for err == nil && !n.selected {
+		err = n.receiveOption()
+		if flushErr := n.flush(); err == nil {
+			err = flushErr
+		}
+	}
+	if err != nil && n.selected {
+		n.export.Release(false)
+	}
+	return n.session, err
+}
+
+// encode returns the concatenated big-endian encodings of fixed-size values and strings.
+func encode(values ...any) []byte {
+	var data []byte
+	for _, value := range values {
+		if text, ok := value.(string); ok {
+			value = []byte(text)
+		}
+		var err error
+		if data, err = binary.Append(data, binary.BigEndian, value); err != nil {
+			panic(err) // The type of value has no fixed size.
+		}
+	}
+	return data
+}
+
+func (n *negotiation) flush() error {
+	if len(n.output) == 0 {
+		return nil
+	}
+	_, err := n.conn.Write(n.output)
+	n.output = nil
+	return err
+}
+
+func (n *negotiation) reply(replyType uint32, values ...any) {
+	data := encode(values...)
+	n.output = append(n.output, encode(uint64(magicOptionReply), n.option, replyType, uint32(len(data)), data)...)
+}
+
+func (n *negotiation) refuse(replyType uint32, message string) {
+	n.reply(replyType, strings.ToValidUTF8(message[:min(len(message), maxStringLength)], ""))
+}
+
+func (n *negotiation) greet() error {
+	const offered = handshakeFixedNewstyle | handshakeNoZeroes
+	n.output = encode(uint64(magicInit), uint64(magicOption), uint16(offered))
+	if err := n.flush(); err != nil {
+		return err
+	}
+	var flags uint32
+	if err := binary.Read(n.conn, binary.BigEndian, &flags); err != nil {
+		return err
+	}
+	if flags&^offered != 0 {
+		return fmt.Errorf("unknown client flags %#x", flags)
+	}
+	n.noZeroes = flags&handshakeNoZeroes != 0
+	return nil
+}
+
+func (n *negotiation) receiveOption() error {
+	var header struct {
+		Magic          uint64
+		Option, Length uint32
+	}
+	if err := binary.Read(n.conn, binary.BigEndian, &header); err != nil {
+		return err
+	}
+	if header.Magic != magicOption {
+		return fmt.Errorf("invalid option magic %#x", header.Magic)
+	}
+	n.option = header.Option
+	if header.Length > maxOptionSize {
+		tooBig := fmt.Errorf("option %d has %d bytes, and the limit is %d", n.option, header.Length, maxOptionSize)
+		if header.Length > maxPayloadSize || n.option == optionExportName {
+			return tooBig
+		}
+		_, err := io.CopyN(io.Discard, n.conn, int64(header.Length))
+		n.refuse(replyErrTooBig, tooBig.Error())
+		return err
+	}
+	data := make([]byte, header.Length)
+	if _, err := io.ReadFull(n.conn, data); err != nil {
+		return err
+	}
+	return n.handleOption(data)
+}
+
+func (n *negotiation) handleOption(data []byte) error {
+	if len(data) > 0 && (n.option == optionList || n.option == optionStructuredReply) {
+		n.refuse(replyErrInvalid, fmt.Sprintf("option %d takes no data", n.option))
+		return nil
+	}
+	switch n.option {
+	case optionExportName:
+		return n.handleExportName(string(data))
+	case optionAbort:
+		n.reply(replyAck)
+		return io.EOF
+	case optionList:
+		for _, name := range n.listNames() {
+			n.reply(replyServer, uint32(len(name)), name)
+		}
+		n.reply(replyAck)
+	case optionInfo, optionGo:
+		n.handleInfo(data)
+	case optionStructuredReply:
+		n.structured = true
+		n.reply(replyAck)
+	case optionListMetaContext, optionSetMetaContext:
+		n.handleMetaContext(data)
+	default:
+		n.refuse(replyErrUnsup, fmt.Sprintf("option %d is not supported", n.option))
+	}
+	return nil
+}
+
+func (e Export) getFlags() uint16 {
+	if !e.IsWritable() && !e.OmitsReadOnlyFlag {
+		return exportFlags | exportReadOnly
+	}
+	return exportFlags
+}
+
+func (n *negotiation) describeRequest(name string, isQuery bool) OpenRequest {
+	return OpenRequest{Name: name, IsQuery: isQuery, HasAllocationContext: n.hasAllocationContext && name == n.contextExportName}
+}
+
+func (n *negotiation) selectExport(name string, export Export) {
+	n.name, n.export, n.selected = name, export, true
+	n.hasAllocationContext = n.describeRequest(name, false).HasAllocationContext
+}
+
+// handleExportName serves the one option that has no error reply.
+func (n *negotiation) handleExportName(name string) error {
+	export, err := n.openExport(n.describeRequest(name, false))
+	if err != nil {
+		return fmt.Errorf("open export %q: %w", name, err)
+	}
+	n.selectExport(name, export)
+	n.output = encode(export.Size, export.getFlags())
+	if !n.noZeroes {
+		n.output = append(n.output, make([]byte, exportNamePadding)...)
+	}
+	return nil
+}
+
+func readString(input *cryptobyte.String) (string, bool) {
+	var length uint32
+	var text []byte
+	ok := input.ReadUint32(&length) && length <= maxStringLength && input.ReadBytes(&text, int(length))
+	return string(text), ok
+}
+
+func (n *negotiation) handleInfo(input cryptobyte.String) {
+	name, ok := readString(&input)
+	var requestCount uint16
+	if !ok || !input.ReadUint16(&requestCount) || len(input) != 2*int(requestCount) {
+		n.refuse(replyErrInvalid, "the export name or the information requests have an invalid length")
+		return
+	}
+	export, err := n.openExport(n.describeRequest(name, n.option == optionInfo))
+	if err != nil {
+		n.refuse(replyErrUnknown, err.Error())
+		return
+	}
+	n.reply(replyInfo, uint16(infoExport), export.Size, export.getFlags())
+	// These sizes are the protocol's defaults, so they bind no client that did not ask.
+	n.reply(replyInfo, uint16(infoBlockSize), uint32(1), uint32(block.Size), uint32(maxPayloadSize))
+	n.reply(replyAck)
+	if n.option == optionGo {
+		n.selectExport(name, export)
+	}
+}
+
+func (n *negotiation) handleMetaContext(input cryptobyte.String) {
+	listing := n.option == optionListMetaContext
+	if !listing {
+		n.hasAllocationContext = false // A failed selection also replaces the last one.
+		if !n.structured {
+			n.refuse(replyErrInvalid, "metadata contexts require structured replies")
+			return
+		}
+	}
+	name, ok := readString(&input)
+	var queryCount uint32
+	ok = ok && input.ReadUint32(&queryCount)
+	matched := listing && queryCount == 0
+	for ; ok && queryCount > 0; queryCount-- {
+		var query string
+		query, ok = readString(&input)
+		matched = matched || query == allocationContext || listing && query == "base:"
+	}
+	if !ok || !input.Empty() {
+		n.refuse(replyErrInvalid, "the export name or a query has an invalid length")
+		return
+	}
+	if matched && listing {
+		n.reply(replyMetaContext, uint32(0), allocationContext)
+	} else if matched {
+		n.hasAllocationContext, n.contextExportName = true, name
+		n.reply(replyMetaContext, uint32(allocationContextID), allocationContext)
+	}
+	n.reply(replyAck)
+}

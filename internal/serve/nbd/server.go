@@ -1,0 +1,231 @@
+// Package nbd serves volumes over the Network Block Device protocol on a Unix socket.
+//
+// A connection negotiates on its own goroutine, then moves to its export's event
+// loop for transmission.
+package nbd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/platform/socket"
+	"twindisk/internal/serve/drain"
+	"twindisk/internal/serve/fdstore"
+)
+
+const (
+	// MaxConnections bounds the connections of a Server. A further one replaces a connection of the export that has the most.
+	MaxConnections     = 4096
+	negotiationTimeout = 10 * time.Second
+	socketMode         = 0o660
+)
+
+// Exports is the set of volumes that a Server offers. Any goroutine may call it.
+type Exports interface {
+	// ListNames returns the names of the exports.
+	ListNames() []string
+	// Open returns the export that request names. The text of an error is sent to the client.
+	Open(request OpenRequest) (Export, error)
+}
+
+// OpenRequest is a client's choice of an export.
+type OpenRequest struct {
+	Name string
+	// PID identifies the client's process. It is 0 for a process outside this PID namespace.
+	PID int
+	// IsRoot means that the client runs as root.
+	IsRoot bool
+	// IsQuery means that no transmission follows. Only Size and IsWritable of the Export are then used.
+	IsQuery bool
+	// IsRestored means that an earlier daemon has opened the export for this connection.
+	IsRestored bool
+	// HasAllocationContext means that the client has selected the metadata context base:allocation.
+	HasAllocationContext bool
+}
+
+// Export is an open volume.
+type Export struct {
+	// Loop owns Device, and must run until Release.
+	Loop   *eventloop.Loop
+	Device block.Device
+	// Barrier is shared by all connections to Device. A read-only Device needs none.
+	Barrier *drain.Barrier
+	// Size is the capacity in bytes for the lifetime of the connection.
+	Size int64
+	// IsWritable decides the read-only flag, and is called on the loop before each write is submitted.
+	IsWritable func() bool
+	// OmitsReadOnlyFlag serves a client that may be reconnecting: QEMU 7.2 aborts if it then finds the flag. Its writes still fail.
+	OmitsReadOnlyFlag bool
+	// Store, if not nil, keeps the connection for the next daemon, under a name that begins with StorePrefix.
+	Store       *fdstore.Store
+	StorePrefix string
+	// Context ends the connection when it is cancelled.
+	Context context.Context
+	// Release is called once, outside the loop, when the connection is gone and its
+	// requests are finished. hasDetached means that the client has sent NBD_CMD_DISC.
+	Release func(hasDetached bool)
+}
+
+// Server is a listening NBD server.
+type Server struct {
+	exports       Exports
+	logger        *slog.Logger
+	listener      *net.UnixListener
+	acceptStopped chan struct{}
+	// warningLog keeps a connection flood from becoming a log flood.
+	warningLog rate.Sometimes
+
+	clients clientSet
+	// isSuspended means that no reply may leave.
+	isSuspended atomic.Bool
+	// servedEntries has the names of the stored connections that this Server has taken.
+	servedEntries sync.Map
+}
+
+// Listen serves exports on the Unix socket path, replacing a stale socket file.
+func Listen(path string, exports Exports, logger *slog.Logger) (*Server, error) {
+	listener, err := socket.ListenUnix(path, socketMode)
+	if err != nil {
+		return nil, fmt.Errorf("listen for NBD clients: %w", err)
+	}
+	server := &Server{
+		exports:       exports,
+		logger:        logger,
+		listener:      listener,
+		acceptStopped: make(chan struct{}),
+		warningLog:    rate.Sometimes{First: 10, Interval: time.Second},
+	}
+	go func() {
+		defer close(server.acceptStopped)
+		socket.Serve(listener.AcceptUnix, logger, func(conn *net.UnixConn) {
+			server.startClient(conn, func(ctx context.Context, handle *client) error { return server.serve(ctx, handle, conn) })
+		})
+	}()
+	return server, nil
+}
+
+// disconnectAll closes every current connection, and waits until its submitted requests
+// are finished and its export is released. It must not be called on a loop, or with a
+// lock that Exports or Release takes.
+func (s *Server) disconnectAll() {
+	clients := s.clients.list()
+	for _, client := range clients {
+		client.disconnect()
+	}
+	for _, client := range clients {
+		<-client.finished
+	}
+}
+
+// Suspend precedes a shutdown. It removes the socket and ends every connection, without a reply to any unfinished
+// request. A client that reconnects then repeats those, whereas it would pass an error to its guest. Only Close may follow.
+func (s *Server) Suspend() {
+	s.isSuspended.Store(true)
+	_ = s.listener.Close() // Fails only if already closed.
+	<-s.acceptStopped
+	for _, client := range s.clients.list() {
+		client.disconnect()
+	}
+}
+
+// Close removes the socket, closes every connection, and waits for their requests.
+func (s *Server) Close() {
+	_ = s.listener.Close() // Fails only if already closed.
+	<-s.acceptStopped
+	s.disconnectAll()
+}
+
+func (s *Server) startClient(conn *net.UnixConn, serve func(context.Context, *client) error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	handle := &client{disconnect: cancel, finished: make(chan struct{})}
+	if hasEvicted := s.clients.add(handle); hasEvicted {
+		s.logFailure(fmt.Errorf("the limit of %d connections is reached, and its export has the most", MaxConnections))
+	}
+	go func() {
+		// Cancellation interrupts the negotiation, and closes conn after a failed one.
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		if err := serve(ctx, handle); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+			s.logFailure(err)
+		}
+		cancel()
+		s.clients.remove(handle)
+		close(handle.finished)
+	}()
+}
+
+func (s *Server) logFailure(err error) {
+	s.warningLog.Do(func() { s.logger.Warn("closed an NBD connection", "error", err) })
+}
+
+// serve returns when the connection has ended, or ctx is cancelled and its requests are finished.
+func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) error {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(initialSendBufferSize)); err != nil {
+		return err
+	}
+	pid, userID, err := socket.GetPeerIDs(conn)
+	if err != nil {
+		return err
+	}
+	var refusal error
+	stopWatching := func() bool { return false }
+	defer func() { stopWatching() }()
+	session, err := negotiate(conn, s.exports.ListNames, func(request OpenRequest) (Export, error) {
+		request.PID, request.IsRoot = pid, userID == 0
+		export, err := s.exports.Open(request)
+		if err != nil {
+			refusal = fmt.Errorf("export %.70q: %w", request.Name, err)
+		} else if !request.IsQuery {
+			stopWatching = context.AfterFunc(export.Context, handle.disconnect)
+		}
+		return export, err
+	})
+	if err != nil {
+		return fmt.Errorf("negotiation: %w", cmp.Or(refusal, err))
+	}
+	return s.transmit(ctx, handle, conn, session, &storeEntry{})
+}
+
+// transmit runs the transmission phase, and then closes entry and releases the export. entry is empty unless conn is restored.
+func (s *Server) transmit(ctx context.Context, handle *client, conn *net.UnixConn, session session, entry *storeEntry) error {
+	transmission := newConnection(session, s.clients.joinExport(handle, session.export), &s.isSuspended)
+	defer func() { session.export.Release(transmission.hasDetached) }()
+	defer s.closeEntry(entry)
+	if entry.store == nil && session.export.Store != nil {
+		if err := s.storeConnection(conn, session, entry); err != nil {
+			return fmt.Errorf("store the connection: %w", err)
+		}
+	}
+	if entry.store != nil {
+		transmission.idleFlag = entry.getIdleFlag()
+	}
+	fd, err := socket.Detach(conn)
+	if err != nil {
+		return err
+	}
+	session.export.Loop.Post(func() { transmission.start(fd) })
+	select {
+	case <-transmission.finished:
+	case <-ctx.Done():
+		session.export.Loop.Post(func() {
+			transmission.abort(nil)
+			transmission.run()
+		})
+		<-transmission.finished
+	}
+	if transmission.err != nil {
+		return fmt.Errorf("export %q: %w", session.name, transmission.err)
+	}
+	return nil
+}

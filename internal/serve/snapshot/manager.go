@@ -1,0 +1,257 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/control/admin"
+)
+
+const (
+	// DefaultMaxDelay is the default of admin.SnapshotSpec.MaxDelay.
+	DefaultMaxDelay = 2 * time.Second
+	// A guest's own I/O timeout is usually 30 s.
+	minMaxDelay, maxMaxDelay = 10 * time.Millisecond, 25 * time.Second
+	// maxCountPerVolume bounds the reads that one write of a guest can cause.
+	maxCountPerVolume = 4
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// Manager holds the snapshots of a node. Any goroutine may call its methods, but no event loop.
+type Manager struct {
+	directory string
+	logger    *slog.Logger
+
+	// mutex is never held during I/O. Holding it orders the callbacks that are posted to a volume's loop.
+	mutex   sync.Mutex
+	devices map[string]*Device
+	entries []*entry
+}
+
+// entry is a snapshot that has not been deleted.
+type entry struct {
+	*Snapshot
+	volumeName, name, id string
+	// creationTime is zero until every snapshot of the group is active.
+	creationTime time.Time
+	ctx          context.Context
+	cancel       context.CancelFunc
+}
+
+// Export is a snapshot that clients can read.
+type Export struct {
+	// ID differs between snapshots that have had the same name.
+	ID string
+	// Device belongs to Executor, and fails every change.
+	Device   block.Device
+	Executor eventloop.Executor
+	// Context is cancelled when the snapshot is deleted.
+	Context context.Context
+	// Release must be called once, when the client's requests are finished.
+	Release func()
+}
+
+// NewManager returns a Manager that creates its scratch files in directory.
+func NewManager(directory string, logger *slog.Logger) *Manager {
+	return &Manager{directory: directory, logger: logger, devices: map[string]*Device{}}
+}
+
+// AddVolume returns the device that the front ends must use instead of volume, whose Size any goroutine may call.
+func (m *Manager) AddVolume(name string, executor eventloop.Executor, volume block.Device) *Device {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.devices[name] = &Device{volume: volume, executor: executor}
+	return m.devices[name]
+}
+
+// RemoveVolume deletes the snapshots of a volume that was added, and waits for their requests and their clients.
+func (m *Manager) RemoveVolume(name string) {
+	idle := make(chan struct{})
+	m.mutex.Lock()
+	device := m.devices[name]
+	delete(m.devices, name)
+	for _, deleted := range m.deleteLocked(func(e *entry) bool { return e.device == device }) {
+		m.logger.Warn("deleted a snapshot, because this node no longer serves its volume", "volume", name, "snapshot", deleted.Name)
+	}
+	device.executor.Post(func() { device.notifyIdle(func() { close(idle) }) })
+	m.mutex.Unlock()
+	<-idle
+	device.clients.Wait()
+}
+
+func checkSpec(spec admin.SnapshotSpec) error {
+	switch {
+	case !namePattern.MatchString(spec.Name):
+		return fmt.Errorf("invalid snapshot name %.70q: expected 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit", spec.Name)
+	case len(spec.Volumes) == 0 || len(slices.Compact(slices.Sorted(slices.Values(spec.Volumes)))) < len(spec.Volumes):
+		return fmt.Errorf("expected one or more different volumes, got %.70q", spec.Volumes)
+	case spec.SpaceBytes != 0 && spec.SpaceBytes < minSpaceBytes:
+		return fmt.Errorf("--space must be at least %d MiB, got %d bytes", minSpaceBytes>>20, spec.SpaceBytes)
+	case spec.MaxDelay != 0 && (spec.MaxDelay < minMaxDelay || spec.MaxDelay > maxMaxDelay):
+		return fmt.Errorf("--max-delay must be between %v and %v, got %v", minMaxDelay, maxMaxDelay, spec.MaxDelay)
+	}
+	return nil
+}
+
+// Create fixes the volumes of spec at one instant. It creates all of their snapshots or none.
+func (m *Manager) Create(ctx context.Context, spec admin.SnapshotSpec) ([]admin.Snapshot, error) {
+	if err := checkSpec(spec); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	devices, err := m.findDevicesLocked(spec)
+	m.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	allOptions, err := m.openScratchFiles(devices, spec.SpaceBytes)
+	if err != nil {
+		return nil, err
+	}
+	group, err := m.startEntries(spec, devices, allOptions)
+	if err != nil {
+		closeScratchFiles(allOptions)
+		return nil, err
+	}
+	for _, e := range group {
+		select {
+		case <-e.settled:
+		case <-ctx.Done():
+		}
+	}
+	return m.publishEntries(group, ctx.Err())
+}
+
+// findDevicesLocked returns the devices of spec, if each can take the snapshot.
+func (m *Manager) findDevicesLocked(spec admin.SnapshotSpec) (devices []*Device, err error) {
+	for _, volumeName := range spec.Volumes {
+		var names []string
+		for _, e := range m.entries {
+			if e.volumeName == volumeName {
+				names = append(names, e.name)
+			}
+		}
+		switch {
+		case m.devices[volumeName] == nil:
+			return nil, fmt.Errorf("volume %.60q does not exist", volumeName)
+		case slices.Contains(names, spec.Name):
+			return nil, fmt.Errorf("volume %s already has a snapshot %s: delete it, or choose another name", volumeName, spec.Name)
+		case len(names) >= maxCountPerVolume:
+			return nil, fmt.Errorf("volume %s has the maximum of %d snapshots: delete one of %s", volumeName, maxCountPerVolume, strings.Join(names, ", "))
+		}
+		devices = append(devices, m.devices[volumeName])
+	}
+	return devices, nil
+}
+
+func (m *Manager) startEntries(spec admin.SnapshotSpec, devices []*Device, allOptions []options) (group []*entry, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if current, err := m.findDevicesLocked(spec); err != nil || !slices.Equal(current, devices) {
+		return nil, cmp.Or(err, errors.New("a volume or this node's role changed during the creation"))
+	}
+	var snapshots []*Snapshot
+	for index, options := range allOptions {
+		options.maxDelay = cmp.Or(spec.MaxDelay, DefaultMaxDelay)
+		options.logger = m.logger.With("volume", spec.Volumes[index], "snapshot", spec.Name)
+		e := &entry{Snapshot: newSnapshot(devices[index], options), volumeName: spec.Volumes[index], name: spec.Name, id: rand.Text()}
+		e.ctx, e.cancel = context.WithCancel(context.Background())
+		group, snapshots = append(group, e), append(snapshots, e.Snapshot)
+	}
+	m.entries = append(m.entries, group...)
+	startGroup(snapshots)
+	return group, nil
+}
+
+// publishEntries makes group visible, or deletes it if err is not nil or a member has ended.
+func (m *Manager) publishEntries(group []*entry, err error) (created []admin.Snapshot, _ error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, e := range group {
+		if failure := e.getFailure(); err == nil && (failure != nil || e.ctx.Err() != nil) {
+			err = fmt.Errorf("the snapshot of volume %s was not created: %w", e.volumeName, cmp.Or(failure, errDeleted))
+		}
+	}
+	if err != nil {
+		m.deleteLocked(func(e *entry) bool { return slices.Contains(group, e) })
+		return nil, err
+	}
+	now := time.Now().UTC().Truncate(time.Millisecond)
+	for _, e := range group {
+		e.creationTime = now
+		created = append(created, e.describe())
+	}
+	return created, nil
+}
+
+// Delete deletes the snapshots of spec that exist, and returns them as they were.
+func (m *Manager) Delete(spec admin.SnapshotSpec) []admin.Snapshot {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.deleteLocked(func(e *entry) bool { return e.name == spec.Name && slices.Contains(spec.Volumes, e.volumeName) })
+}
+
+func (m *Manager) deleteLocked(isSelected func(*entry) bool) (deleted []admin.Snapshot) {
+	m.entries = slices.DeleteFunc(m.entries, func(e *entry) bool {
+		if !isSelected(e) {
+			return false
+		}
+		deleted = append(deleted, e.describe())
+		e.cancel()
+		e.device.executor.Post(func() { e.end(errDeleted) })
+		return true
+	})
+	return deleted
+}
+
+// List returns the snapshots, ordered by volume and then by age. It waits for no loop and no disk.
+func (m *Manager) List() (snapshots []admin.Snapshot) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, e := range m.entries {
+		if !e.creationTime.IsZero() {
+			snapshots = append(snapshots, e.describe())
+		}
+	}
+	slices.SortStableFunc(snapshots, func(a, b admin.Snapshot) int { return strings.Compare(a.Volume, b.Volume) })
+	return snapshots
+}
+
+// Open returns the snapshot called name of a volume, unless it has failed.
+func (m *Manager) Open(volumeName, name string) (Export, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	index := slices.IndexFunc(m.entries, func(e *entry) bool { return e.volumeName == volumeName && e.name == name && !e.creationTime.IsZero() })
+	if index < 0 {
+		return Export{}, fmt.Errorf("volume %s has no snapshot %.70q: a snapshot ends when its node restarts or stops being the primary", volumeName, name)
+	}
+	e := m.entries[index]
+	if failure := e.getFailure(); failure != nil {
+		return Export{}, fmt.Errorf("snapshot %s has failed: %w", e.describe().GetExportName(), failure)
+	}
+	e.device.clients.Add(1)
+	return Export{ID: e.id, Device: &e.reader, Executor: e.device.executor, Context: e.ctx, Release: e.device.clients.Done}, nil
+}
+
+func (e *entry) describe() admin.Snapshot {
+	described := admin.Snapshot{
+		Volume: e.volumeName, Name: e.name, State: admin.SnapshotReady, CreationTime: e.creationTime,
+		Size: e.size, UsedBytes: e.scratch.usedBytes.Load(), SpaceBytes: e.spaceBytes,
+	}
+	if failure := e.getFailure(); failure != nil {
+		described.State, described.Failure = admin.SnapshotFailed, failure.Error()
+	}
+	return described
+}

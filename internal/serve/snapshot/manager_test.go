@@ -1,0 +1,55 @@
+package snapshot
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/block/blocktest"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/control/admin"
+)
+
+// TestInterruptedCreationLeavesNoSnapshot interrupts a creation while the second of its two volumes flushes.
+func TestInterruptedCreationLeavesNoSnapshot(t *testing.T) {
+	for message, interrupt := range map[string]func(m *Manager, cancel func()) (flushErr error){
+		"the volume failed a flush": func(*Manager, func()) error { return block.ErrUnavailable },
+		"context canceled":          func(_ *Manager, cancel func()) error { cancel(); return nil },
+		"it was deleted": func(m *Manager, _ func()) error {
+			m.Delete(admin.SnapshotSpec{Volumes: []string{"first"}, Name: "s"})
+			return nil
+		},
+	} {
+		t.Run(message, func(t *testing.T) {
+			group, err := eventloop.NewGroup()
+			require.NoError(t, err)
+			defer group.Close()
+			loop := group.NewLoop()
+			m, second := NewManager(t.TempDir(), slog.New(slog.DiscardHandler)), blocktest.NewMemoryDevice(loop, 1<<20)
+			m.AddVolume("first", loop, blocktest.NewMemoryDevice(loop, 1<<20))
+			m.AddVolume("second", loop, second)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			second.SetHook(func(_ *block.Request, complete func(error)) {
+				go func() { complete(interrupt(m, cancel)) }()
+			})
+			spec := admin.SnapshotSpec{Volumes: []string{"first", "second"}, Name: "s"}
+			_, err = m.Create(ctx, spec)
+			require.ErrorContains(t, err, message)
+			require.Empty(t, m.List())
+			_, err = m.Open("first", "s")
+			require.ErrorContains(t, err, "has no snapshot")
+
+			second.SetHook(nil)
+			created, err := m.Create(t.Context(), spec)
+			require.NoError(t, err)
+			require.Equal(t, created, m.List())
+			m.RemoveVolume("first")
+			m.RemoveVolume("second")
+			require.Empty(t, m.List())
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package vhostuser
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/serve/attachment"
+)
+
+// saveVM writes a block, stops the queue, and disconnects. The front end keeps only its memory.
+func (e *frontend) saveVM() {
+	require.Equal(e.t, statusOK, e.executeRequest(typeWrite, 0, e.allocate(generateBytes(1, block.Size))))
+	require.NoError(e.t, e.send(messageGetVringBase, noFD, vringState{}))
+	_, err := e.receive(&vringState{})
+	require.NoError(e.t, err)
+	require.NoError(e.t, e.socket.CloseWrite())
+	e.requireDisconnected()
+	e.inflightFD = noFD
+	// Both VMs are this process. A writable client of another process ends its ownership, so that the next VM counts as new.
+	session, err := e.options.Registry.ConnectNBD(attachment.IdentifyClient(os.Getppid()))
+	require.NoError(e.t, err)
+	require.True(e.t, session.IsGranted())
+	session.Close(true)
+}
+
+// restoreVM submits a request before it starts the queue, since QEMU resumes the guest without waiting for the back end.
+func (e *frontend) restoreVM() error {
+	e.connect()
+	e.readCapacity()
+	e.submitRequest(typeFlush, 0)
+	return e.startDevice()
+}
+
+func TestValidSaveIsAdmittedIfItsGuestRunsBeforeTheQueueStarts(t *testing.T) {
+	e := newFixture(t).attachFrontend()
+	e.options.Registry.GetWriteCount().Add(1) // The fixture's disk does not count its writes.
+	e.saveVM()
+	require.NoError(t, e.restoreVM())
+	e.awaitCompletion()
+}
+
+func TestStaleSaveIsRefusedIfItsGuestRunsBeforeTheQueueStarts(t *testing.T) {
+	e := newFixture(t).attachFrontend()
+	e.saveVM()
+	e.registryOptions.Term += 2
+	e.restartServer()
+	require.Error(t, e.restoreVM())
+	e.waitForLog("restored from a save")
+}

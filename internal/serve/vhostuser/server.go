@@ -1,0 +1,268 @@
+// Package vhostuser serves a block.Device to a VM as a vhost-user-blk back end.
+//
+// Control messages are handled by one goroutine per connection. Requests are
+// handled on the volume's event loop, which alone accesses guest memory. Neither
+// the guest nor the front end is trusted: a protocol violation ends its connection.
+package vhostuser
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/platform/socket"
+	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/drain"
+	"twindisk/internal/serve/fdstore"
+)
+
+const (
+	// handshakeTimeout is how long a front end without a grant keeps others out.
+	// A stale VM whose guest has stopped the device would otherwise do so forever.
+	handshakeTimeout = time.Second
+	// silenceTimeout is how long a hypervisor may take to begin its handshake. QEMU begins at once.
+	silenceTimeout     = 5 * time.Second
+	socketMode         = 0o660
+	minWarningInterval = 10 * time.Second
+)
+
+var (
+	errAlreadyAttached = errors.New("another front end is attached")
+	errReplaced        = errors.New("the front end did not attach before another one connected")
+)
+
+// Options configures a Server.
+type Options struct {
+	// Path and the optional QualifiedPath name the sockets of the volume's plain and qualified name. Their directory must exist.
+	Path, QualifiedPath string
+	// Loop is the loop of Device. It must stay open until Close returns.
+	Loop   *eventloop.Loop
+	Device block.Device
+	// Barrier is shared by all connections to Device. It may be nil if no other server has Device.
+	Barrier *drain.Barrier
+	// Serial is the disk's serial number. Guests see its first 20 bytes.
+	Serial string
+	// Registry decides which front end may attach.
+	Registry *attachment.Registry
+	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
+	CheckReady func() error
+	// Store, if not nil, keeps the connection of a hypervisor for the next Server of the volume.
+	Store *fdstore.Store
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Server serves one front end at a time on Unix sockets.
+type Server struct {
+	options     Options
+	serial      [serialLength]byte
+	listeners   []*net.UnixListener
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	isSuspended atomic.Bool
+
+	warningLimit rate.Sometimes
+
+	// acceptMutex guards latest, the connection that was accepted last on either socket.
+	acceptMutex sync.Mutex
+	latest      *connection
+	// hypervisor is the current connection, if its front end is a hypervisor.
+	hypervisor atomic.Pointer[connection]
+
+	device *device // Belongs to the loop. Nil without a connection.
+}
+
+// Listen creates the sockets with mode 0660, replacing stale ones, and starts to
+// serve. It must be called off the loop.
+func Listen(options Options) (*Server, error) {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	options.Logger = options.Logger.With("socket", options.Path)
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Server{options: options, cancel: cancel, warningLimit: rate.Sometimes{Interval: minWarningInterval}}
+	copy(s.serial[:], options.Serial)
+	for _, path := range []string{options.Path, options.QualifiedPath} {
+		if path == "" {
+			continue
+		}
+		listener, err := socket.ListenUnix(path, socketMode)
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("create vhost-user socket %s: %w", path, err)
+		}
+		s.listeners = append(s.listeners, listener)
+	}
+	if options.Store != nil {
+		if err := s.restoreConnection(ctx); err != nil {
+			options.Store.Disconnect(s.getStoreName())
+			s.logWarning("cannot restore a vhost-user connection", err)
+		}
+	}
+	for _, listener := range s.listeners {
+		s.goroutines.Go(func() { s.acceptConnections(ctx, listener, listener.Addr().String() == options.QualifiedPath) })
+	}
+	return s, nil
+}
+
+// NotifyResize tells the guest that Device.Size has grown. Any goroutine may call it.
+func (s *Server) NotifyResize() {
+	s.options.Loop.Post(func() {
+		if s.device != nil {
+			s.device.announceCapacity()
+		}
+	})
+}
+
+// HasDeadDisk reports that the VM which owns the volume has reconnected its socket, but not its device, as
+// QEMU 7.2 does after a close while the device was stopped. Any goroutine may call it.
+func (s *Server) HasDeadDisk() bool {
+	c := s.hypervisor.Load()
+	return c != nil && c.session.IsGranted() && !c.hasHandshake.Load() && time.Since(c.acceptTime) > silenceTimeout
+}
+
+// Suspend prepares for a daemon restart. From now on no request is taken from the
+// guest, and one that fails stays in flight for the next daemon instead of being
+// reported. Any goroutine may call it. Only Close may follow.
+func (s *Server) Suspend() {
+	s.isSuspended.Store(true)
+	s.options.Loop.Post(func() {
+		if s.device != nil {
+			s.device.abandonUnsubmitted()
+		}
+	})
+}
+
+// Close removes the sockets, closes the connection unless it is in Options.Store, and waits for
+// the submitted requests, whose results the guest no longer receives. It must be called off the loop.
+func (s *Server) Close() {
+	s.cancel()
+	for _, listener := range s.listeners {
+		_ = listener.Close() // Fails only if it is already closed.
+	}
+	s.goroutines.Wait()
+}
+
+func (s *Server) acceptConnections(ctx context.Context, listener *net.UnixListener, isQualified bool) {
+	socket.Serve(listener.AcceptUnix, s.options.Logger, func(accepted *net.UnixConn) {
+		s.acceptMutex.Lock()
+		defer s.acceptMutex.Unlock()
+		err := awaitPreviousConnection(s.latest)
+		if err == nil {
+			s.latest, err = s.startConnection(ctx, incoming{socket: accepted, isQualified: isQualified})
+		}
+		if err != nil {
+			s.logWarning("refused a vhost-user front end", err)
+			_ = accepted.Close()
+		}
+	})
+}
+
+// awaitPreviousConnection fails if previous is in use. If previous is ending, it
+// waits for its requests, so that none can overwrite a write of its successor.
+//
+// It also waits for the outcome of a handshake. The successor may be the volume's VM, which a refusal could cost its disk.
+func awaitPreviousConnection(previous *connection) error {
+	if previous == nil {
+		return nil
+	}
+	if !previous.session.IsGranted() {
+		select {
+		case <-previous.done:
+		case <-time.After(handshakeTimeout - time.Since(previous.acceptTime)):
+		}
+	}
+	if !socket.IsClosed(previous.socket) {
+		if previous.session.IsGranted() {
+			return errAlreadyAttached
+		}
+		previous.disconnect(errReplaced)
+	}
+	<-previous.done
+	return nil
+}
+
+// incoming is a connection that has been accepted, or restored with items from Options.Store.
+type incoming struct {
+	socket                  *net.UnixConn
+	isQualified, isRestored bool
+	items                   []fdstore.Item
+}
+
+func (s *Server) startConnection(ctx context.Context, source incoming) (*connection, error) {
+	accepted := source.socket
+	peerPID, pidErr := socket.GetPeerPID(accepted)
+	fd, err := socket.GetFD(accepted)
+	if err = errors.Join(pidErr, err); err != nil {
+		return nil, err
+	}
+	isClosed := func() bool { return socket.IsClosed(accepted) }
+	client := attachment.IdentifyClient(peerPID)
+	client.AssumeHypervisor()
+	client.UsesQualifiedName = source.isQualified
+	isStored := source.isRestored || s.options.Store != nil && client.IsHypervisor
+	if s.options.CheckReady != nil && !source.isRestored {
+		// The next daemon serves a VM that reconnects while this one stops.
+		if err := s.options.CheckReady(); err != nil && (!isStored || !s.isSuspended.Load() || !s.options.Registry.IsVhostOwner(client)) {
+			return nil, err
+		}
+	}
+	session, err := s.options.Registry.ConnectVhost(client, isClosed)
+	if err != nil {
+		return nil, err
+	}
+	ctx, disconnect := context.WithCancelCause(ctx)
+	backend := s.options.Barrier.NewConnection(s.options.Device, drain.Client{FD: fd, IsGranted: session.IsGranted, IsClosed: isClosed})
+	c := &connection{
+		session: session, socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(), peerPID: peerPID,
+		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]guestRegion{}, isStored: isStored,
+	}
+	if isStored && !source.isRestored {
+		if err := s.options.Store.Add(s.getStoreName(), fd, strconv.AppendBool(nil, source.isQualified)); err != nil {
+			disconnect(err)
+		}
+	}
+	if source.isRestored && isClosed() {
+		// The VM has unplugged the disk while the volume had no Server. No queue may start, and the session ends as detached.
+		fdstore.CloseItems(source.items)
+		source.items = nil
+		disconnect(io.EOF)
+	}
+	if client.IsHypervisor {
+		s.hypervisor.Store(c)
+	}
+	s.goroutines.Go(func() {
+		defer close(c.done)
+		defer s.hypervisor.Store(nil)
+		cause := c.serve(ctx, source.items)
+		isClosedByPeer := errors.Is(cause, io.EOF) || errors.Is(cause, unix.ECONNRESET) || errors.Is(cause, unix.EPIPE)
+		session.Close(isClosedByPeer && !s.isSuspended.Load())
+		if isClosedByPeer || errors.Is(cause, context.Canceled) {
+			s.options.Logger.Debug("vhost-user connection closed", "pid", peerPID)
+		} else if errors.Is(cause, errStaleMemory) {
+			s.options.Logger.Info("closed a vhost-user connection", "pid", peerPID, "reason", errStaleMemory)
+		} else {
+			s.logWarning("disconnected a vhost-user front end", fmt.Errorf("process %d: %w", peerPID, cause))
+		}
+	})
+	return c, nil
+}
+
+// logWarning limits its rate, because a refused front end reconnects indefinitely.
+func (s *Server) logWarning(text string, err error) {
+	level := slog.LevelDebug
+	s.warningLimit.Do(func() { level = slog.LevelWarn })
+	s.options.Logger.Log(context.Background(), level, text, "error", err)
+}

@@ -1,0 +1,154 @@
+package checksum
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"twindisk/internal/storage/envelope"
+)
+
+const (
+	format1SummaryMagic = "TWDKSUMS"
+	summaryHeaderSize   = 16
+	segmentHeaderSize   = 7
+	// maxGeneration keeps the generation counter far from overflow.
+	maxGeneration = math.MaxInt64
+)
+
+// The kinds of segment record.
+const (
+	kindZero = iota
+	kindUnknown
+	kindPages
+)
+
+var errTruncated = errors.New("content is truncated")
+
+func (t *Table) putSummaryHeader(content []byte) {
+	binary.LittleEndian.PutUint64(content, t.tableID)
+	binary.LittleEndian.PutUint64(content[8:], t.generation)
+}
+
+// estimateSegmentSize returns the typical size of the record of source.
+func estimateSegmentSize(source *segment) int {
+	const typicalPageStateSize = 6
+	size := segmentHeaderSize + runSize*len(source.runs)
+	if source.pages != nil {
+		size += typicalPageStateSize * pagesPerSegment
+	}
+	return size
+}
+
+// appendSegment appends the record of source, unless it is entirely Zero.
+func appendSegment(content []byte, index int, source *segment) []byte {
+	kind := byte(kindZero)
+	switch {
+	case source.pages != nil:
+		kind = kindPages
+	case source.background == Unknown:
+		kind = kindUnknown
+	case len(source.runs) == 0:
+		return content
+	}
+	content = binary.LittleEndian.AppendUint32(content, uint32(index))
+	content = binary.LittleEndian.AppendUint16(content, uint16(len(source.runs)))
+	content = append(content, kind)
+	if source.pages != nil {
+		for _, state := range source.pages {
+			content = binary.AppendUvarint(content, state.generation)
+			content = binary.AppendUvarint(content, uint64(state.unknownFirst))
+			content = binary.AppendUvarint(content, uint64(state.unknownEnd))
+		}
+	}
+	for _, update := range source.runs {
+		content = binary.LittleEndian.AppendUint64(content, uint64(update.first)|uint64(update.end)<<16|uint64(update.sum)<<32)
+	}
+	return content
+}
+
+// DecodeFormat1Summary converts the content of a volume's summary file of format 1 into a summary for Open.
+func DecodeFormat1Summary(content []byte, volumeID uint64) ([]byte, error) {
+	summary, _, err := envelope.Decode(format1SummaryMagic, content)
+	if err != nil {
+		return nil, err
+	}
+	if len(summary) < summaryHeaderSize || binary.LittleEndian.Uint64(summary) != volumeID {
+		return nil, fmt.Errorf("%w: the checksum summary does not belong to volume %#x", envelope.ErrDamaged, volumeID)
+	}
+	return summary, nil
+}
+
+func (t *Table) decodeSummary(content []byte) (err error) {
+	if len(content) < summaryHeaderSize {
+		return errTruncated
+	}
+	t.tableID = binary.LittleEndian.Uint64(content)
+	if t.generation = binary.LittleEndian.Uint64(content[8:]); t.generation > maxGeneration {
+		return fmt.Errorf("generation %d is out of range", t.generation)
+	}
+	for content = content[summaryHeaderSize:]; len(content) > 0 && err == nil; {
+		content, err = t.decodeSegment(content)
+	}
+	return err
+}
+
+// decodeSegment adds the segment at the start of content, and returns the remaining bytes.
+func (t *Table) decodeSegment(content []byte) (remaining []byte, err error) {
+	if len(content) < segmentHeaderSize {
+		return nil, errTruncated
+	}
+	index, runCount, kind := int(binary.LittleEndian.Uint32(content)), int(binary.LittleEndian.Uint16(content[4:])), content[6]
+	if index < len(t.segments) || index >= maxSegmentCount || runCount > blocksPerSegment || kind > kindPages {
+		return nil, fmt.Errorf("invalid segment record: index %d, run count %d, kind %d", index, runCount, kind)
+	}
+	content = content[segmentHeaderSize:]
+	if kind == kindUnknown && runCount == 0 {
+		t.setSegment(index, unknownSegment)
+		return content, nil
+	}
+	target := &segment{index: int32(index)}
+	t.setSegment(index, target)
+	if kind == kindUnknown {
+		target.background = Unknown
+	}
+	for pageInSegment := 0; kind == kindPages && pageInSegment < pagesPerSegment; pageInSegment++ {
+		var state pageState
+		if state, content, err = decodePageState(content, t.generation); err != nil {
+			return nil, fmt.Errorf("segment %d, page %d: %w", index, pageInSegment, err)
+		}
+		target.setPageState(pageInSegment, state)
+	}
+	if len(content) < runCount*runSize {
+		return nil, errTruncated
+	}
+	t.resizeRuns(target, runCount)
+	for previousEnd := uint16(0); len(target.runs) < runCount; content = content[runSize:] {
+		fields := binary.LittleEndian.Uint64(content)
+		update := run{uint16(fields), uint16(fields >> 16), Sum(fields >> 32)}
+		if update.first < previousEnd || update.first >= update.end || update.end > blocksPerSegment {
+			return nil, fmt.Errorf("segment %d: invalid run [%d, %d)", index, update.first, update.end)
+		}
+		target.runs, previousEnd = append(target.runs, update), update.end
+	}
+	return content, nil
+}
+
+func decodePageState(content []byte, tableGeneration uint64) (state pageState, remaining []byte, err error) {
+	var fields [3]uint64
+	for index := range fields {
+		value, size := binary.Uvarint(content)
+		if size <= 0 {
+			return state, nil, errTruncated
+		}
+		fields[index], content = value, content[size:]
+	}
+	generation, unknownFirst, unknownEnd := fields[0], fields[1], fields[2]
+	state = pageState{generation: generation, unknownFirst: uint16(unknownFirst), unknownEnd: uint16(unknownEnd)}
+	if generation > tableGeneration || unknownFirst > unknownEnd || unknownEnd > lostEnd || unknownEnd == lostEnd && state.isStored() ||
+		!state.isStored() && state != makeUniformState(state.getUniformSum()) {
+		return state, nil, fmt.Errorf("invalid state: generation %d, unknown entries [%d, %d)", generation, unknownFirst, unknownEnd)
+	}
+	return state, content, nil
+}

@@ -1,0 +1,197 @@
+package checksum
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/storage/envelope"
+)
+
+func openTable(t testing.TB, host *fakeHost, cache *Cache, summary []byte) *Table {
+	table, err := Open(host.getFiles(), host, cache, testVolumeID, summary)
+	require.NoError(t, err)
+	return table
+}
+
+func flushTable(host *fakeHost, table *Table) (summary []byte) {
+	table.Flush(func(result []byte) { summary = result })
+	host.runUntilIdle()
+	return summary
+}
+
+func lookUpSum(host *fakeHost, table *Table, index int64) Sum {
+	lookup := Lookup{First: index, Sums: []Sum{12345}, OnDone: func() {}}
+	table.Lookup(&lookup)
+	host.runUntilIdle()
+	return lookup.Sums[0]
+}
+
+// writeStoredPages returns the summary of a table whose pages 0 and 1 are stored.
+// Block 0 has sum 1, block 1 is Unknown, and the first block of page 1 has sum 2.
+func writeStoredPages(t testing.TB, host *fakeHost) []byte {
+	table := openTable(t, host, NewCache(0), nil)
+	table.Set(0, []Sum{1, Unknown})
+	table.Set(sumsPerPage, []Sum{2})
+	host.runUntilIdle()
+	return flushTable(host, table)
+}
+
+func TestFromCRCAvoidsReservedValues(t *testing.T) {
+	require.Equal(t, Zero, Compute(make([]byte, block.Size)))
+	require.True(t, isNonZero(Compute(bytes.Repeat([]byte{1}, block.Size))))
+	require.Less(t, FromCRC(^zeroBlockCRC), zeroIfUnknown)
+}
+
+func TestLargestVolumeNeedsNoIO(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(DefaultCacheSize), nil)
+	table.Fill(0, maxBlockCount, Unknown)
+	table.Set(maxBlockCount-1, []Sum{5})
+	table = openTable(t, host, NewCache(DefaultCacheSize), flushTable(host, table))
+	require.Equal(t, Unknown, lookUpSum(host, table, 1<<31))
+	table.FillUnknown(0, maxBlockCount)
+	require.False(t, table.HasUnknown(0, maxBlockCount))
+	var listed []block.Extent
+	first := int64(0)
+	for ; first < maxBlockCount; host.runUntilIdle() {
+		table.ListNonZero(first, maxBlockCount-first, 10, func(extents []block.Extent, end int64) {
+			listed, first = append(listed, extents...), end
+		})
+	}
+	require.Equal(t, []block.Extent{{Offset: (maxBlockCount - 1) * block.Size, Length: block.Size}}, listed)
+	require.Empty(t, host.opCounts)
+}
+
+func TestHasUnknownIsFalseAfterWriteBack(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(0), writeStoredPages(t, host))
+	require.True(t, table.HasUnknown(0, regionBlocks))
+	table.Fill(regionBlocks, regionBlocks, Unknown)
+	table.FillUnknown(0, regionBlocks)
+	host.runUntilIdle()
+	require.Zero(t, table.runBytes.Load())
+	require.False(t, table.HasUnknown(0, regionBlocks))
+	require.True(t, table.HasUnknown(regionBlocks, 1))
+}
+
+func TestLookupDoesNotWaitForSyncsOfWriteBack(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(0), writeStoredPages(t, host))
+	var finishSync func(error)
+	table.SyncUpdates = func(done func(error)) {
+		require.Nil(t, finishSync, "a write-back must sync its updates once")
+		finishSync = done
+	}
+	table.Set(2, []Sum{7})
+	host.runUntilIdle()
+	require.Equal(t, Sum(1), lookUpSum(host, table, 0))
+	require.Equal(t, Sum(7), lookUpSum(host, table, 2))
+	finishSync(nil)
+	host.runUntilIdle()
+	require.Zero(t, table.runBytes.Load())
+	require.Equal(t, Sum(7), lookUpSum(host, table, 2), "the cached line of the previous version is outdated")
+}
+
+func TestIdleTableReleasesMemoryToBusyTable(t *testing.T) {
+	idleHost, busyHost, cache := newFakeHost(1), newFakeHost(2), NewCache(64<<10)
+	idle, busy := openTable(t, idleHost, cache, nil), openTable(t, busyHost, cache, nil)
+	for index := range int64(4000) {
+		idle.Set(index*2, []Sum{1})
+	}
+	busy.Set(0, []Sum{1})
+	idleHost.runUntilIdle()
+	require.Zero(t, idle.runBytes.Load())
+	require.Empty(t, busyHost.opCounts)
+}
+
+func TestCongestionBoundsMemory(t *testing.T) {
+	const cacheSize = 256 << 10
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(cacheSize), nil)
+	callbackCount := 0
+	for range 100_000 {
+		table.Set(host.random.Int64N(100*blocksPerSegment), []Sum{1})
+		require.Less(t, table.cache.runBytes.Load(), int64(cacheSize*3/4))
+		if table.IsCongested() {
+			expectedCount := callbackCount + 1
+			table.OnCongestionCleared(func() { callbackCount++ })
+			for callbackCount < expectedCount {
+				require.True(t, host.runStep())
+			}
+		}
+	}
+	require.Positive(t, callbackCount)
+}
+
+func TestFlushTerminatesUnderContinuousSets(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(1<<20), nil)
+	setRandomBlocks := func(count int) {
+		for range count {
+			table.Set(host.random.Int64N(100*blocksPerSegment), []Sum{1})
+		}
+	}
+	setRandomBlocks(50_000)
+	isDone := false
+	table.Flush(func([]byte) { isDone = true })
+	for step := 0; !isDone; step++ {
+		require.Less(t, step, 2000)
+		setRandomBlocks(100)
+		host.runStep()
+	}
+}
+
+func TestHotBlocksNeedNoIOOrAllocation(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(1<<20), writeStoredPages(t, host))
+	lookUpSum(host, table, 0)
+	lookup := &Lookup{Sums: make([]Sum, 4)}
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		table.Set(2, []Sum{3, 4})
+		require.True(t, table.Lookup(lookup))
+	}))
+	require.Equal(t, []Sum{1, Unknown, 3, 4}, lookup.Sums)
+}
+
+func TestOpenRejectsInvalidSummary(t *testing.T) {
+	host := newFakeHost(1)
+	summary := writeStoredPages(t, host)
+	_, err := Open(host.getFiles(), host, NewCache(0), testVolumeID, summary[:len(summary)-1])
+	require.ErrorIs(t, err, errTruncated)
+	_, err = DecodeFormat1Summary(envelope.Encode(format1SummaryMagic, summary), testVolumeID+1)
+	require.ErrorIs(t, err, envelope.ErrDamaged)
+	_, err = DecodeFormat1Summary(summary, testVolumeID)
+	require.ErrorIs(t, err, envelope.ErrDamaged)
+}
+
+// FuzzSummaryAndPage adds valid checksums to its inputs, so that they reach the parsers.
+func FuzzSummaryAndPage(f *testing.F) {
+	host := newFakeHost(1)
+	table := openTable(f, host, NewCache(1<<20), writeStoredPages(f, host))
+	table.Set(5, []Sum{6, 7})
+	table.FillUnknown(0, 3)
+	table.Fill(blocksPerSegment, blocksPerSegment, Unknown)
+	f.Add(flushTable(host, table), host.files[0].pages[0][:64], true)
+	f.Fuzz(func(t *testing.T, payload, pageContent []byte, hasValidHeader bool) {
+		host, cache, content := newFakeHost(1), NewCache(4096), make(page, pageSize)
+		if copy(content, pageContent); hasValidHeader {
+			content.writeHeader(testVolumeID, 0, content.getGeneration())
+		}
+		host.files[0].pages[0] = content
+		table, err := Open(host.getFiles(), host, cache, testVolumeID, payload)
+		if err != nil {
+			require.Zero(t, cache.runBytes.Load())
+			return
+		}
+		expected := []Sum{lookUpSum(host, table, 0), 9}
+		table.Set(1, expected[1:])
+		host.runUntilIdle()
+		table = openTable(t, host, cache, flushTable(host, table))
+		actual := []Sum{lookUpSum(host, table, 0), lookUpSum(host, table, 1)}
+		require.True(t, slices.Equal(expected, actual), "expected %x, got %x", expected, actual)
+	})
+}

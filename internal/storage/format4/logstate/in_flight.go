@@ -1,0 +1,34 @@
+package logstate
+
+import (
+	"slices"
+
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/storage/format4/writelog"
+)
+
+// OverlapsInFlight reports a write to blocks that is recorded and has not ended.
+func (s *State) OverlapsInFlight(blocks rangeset.Range) bool {
+	return slices.ContainsFunc(s.records.Items(), func(r record) bool { return r.state == inFlight && r.getBlocks().Overlaps(blocks) })
+}
+
+// HasRepairInFlight reports a repair at position or below that is recorded and has not ended.
+func (s *State) HasRepairInFlight(position writelog.Position) bool {
+	return slices.ContainsFunc(s.records.Items(), func(r record) bool {
+		return r.state == inFlight && r.flags&writelog.Repair != 0 && r.position <= position
+	})
+}
+
+type writeWatch struct {
+	blocks    rangeset.Range
+	isWritten bool
+}
+
+// WatchWrites runs read, which may suspend its task, and reports whether a write to blocks was in flight at any time during it.
+func (s *State) WatchWrites(blocks rangeset.Range, read func()) (isWritten bool) {
+	watch := &writeWatch{blocks, s.OverlapsInFlight(blocks)}
+	s.watches = append(s.watches, watch)
+	read()
+	s.watches = slices.DeleteFunc(s.watches, func(other *writeWatch) bool { return other == watch })
+	return watch.isWritten
+}

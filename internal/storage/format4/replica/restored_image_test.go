@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/storage/imagecheck"
+)
+
+// rebootWithBlankImage replaces the image by a blank one, which the catalog recognizes as another file.
+func (f *fixture) rebootWithBlankImage() {
+	f.host.PowerOff()
+	f.disk.ZeroFile(testPaths.Image)
+	f.load(0)
+	f.requireSuccess(func(t *task.Task) error { return f.replica.Recover(t, true) })
+}
+
+func TestRollbackThatPeerExposesLeavesLaterWriteInImage(t *testing.T) {
+	runWithRestoredLog(t, func(f *fixture, oldStamp, laterStamp uint64) {
+		f.connectTo(Summary{PeerSync: f.replica.GetPosition() + 1}, &rangeset.Set{})
+		f.confirmLog()
+		f.requireInImage(2, laterStamp)
+		require.Equal(f.t, []divergence.Content{{Offset: 2 * block.Size, Data: makeContent(oldStamp, 1)}}, f.kept)
+	})
+}
+
+func TestPayloadReachesImageThatReturnsAfterSubstitute(t *testing.T) {
+	f := newSoleFixture(t)
+	original := f.disk.TakeSnapshot()
+	stamp := f.writeAlone(getBlock(1))
+	f.rebootWithBlankImage()
+	f.RunFor(time.Second)
+	f.host.PowerOff()
+	f.disk.RestoreFile(original, testPaths.Image)
+	f.restart()
+	f.requireInImage(1, stamp)
+}
+
+func TestAcceptedSubstituteGetsPayloadsAndReleasesThem(t *testing.T) {
+	f := newSoleFixture(t)
+	f.writeAlone(getBlock(1))
+	f.requireSuccess(f.replica.CompleteImage)
+	stamp := f.writeAlone(getBlock(1))
+	f.rebootWithBlankImage()
+	f.requireInImage(1, 0) // The zeros are not the version before the payload, so they are a conflict.
+	f.requireSuccess(func(t *task.Task) error { return f.replica.AcceptContent(t, false) })
+	f.RunFor(time.Second)
+	f.requireInImage(1, stamp)
+	require.Empty(t, f.replica.image.ListPayloads())
+}
+
+func TestOnlyRebootExplainsUnlistedWritesInMarkedRegion(t *testing.T) {
+	const unlistedBlockCount = 64
+	for name, hasRebooted := range map[string]bool{"reboot": true, "crash": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeDurably(1)
+			if hasRebooted {
+				f.host.PowerOff()
+			}
+			for index := range int64(unlistedBlockCount) {
+				f.disk.SetBlock(testPaths.Image, index, makeContent(99, 1))
+			}
+			f.load(0)
+			keep := func(*task.Task, []divergence.Content) (bool, error) { return true, nil }
+			err := f.run(func(t *task.Task) error {
+				return f.replica.ConfirmImage(t, imagecheck.OtherMedium, new(atomic.Int64), keep)
+			})
+			if hasRebooted {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "none of its data matches")
+			}
+		})
+	}
+}

@@ -1,16 +1,0 @@
-# L50: snapshot recreated during copy
-
-**Found by** a model that tested the manual's limits. **State:** fixed.
-
-**How it showed.** A snapshot was created again under its name while a tool with `reconnect-delay` copied it through a forwarded socket. The backup mixed both.
-
-**Cause.** `attachment/snapshot_readers.go` recognized a reconnecting tool by its process, which a forwarder hides.
-
-**Fix.** All [forwarded clients](bug-K14-stale-vm-is-not-fenced.md) of an export name count as one reader, until each connection has ended with `NBD_CMD_DISC`.
-A later snapshot of that name refuses them, and the refusal gives a name with the snapshot's own token.
-
-**Cost.** After an interrupted copy through a proxy, that snapshot name needs the token behind a proxy until the node reboots.
-
-**Tests.** `TestCopyBehindAProxyDoesNotContinueWithALaterSnapshot`, `TestForwardedReaderThatHasDetachedLeavesTheNameUsable`.
-
-**Left.** The list does not outlive a reboot of the node. A remote tool would have to wait through that and the next `create`.

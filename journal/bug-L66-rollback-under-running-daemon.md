@@ -1,18 +1,0 @@
-# L66: a rollback under the running daemon went unnoticed
-
-**Found by** a model that tested the manual's limits.
-
-**How it showed.** An image is rolled back under the running daemon. The pair showed healthy, also after a restart, and a failover lost those blocks.
-
-**Cause.** An image became unchecked only after a crash or a bad block, and nothing reads the secondary's image between two visits of verify. A clean stop then vouched for it.
-
-**Fix.** Each node reads its 32 newest writes about once a minute, and before a clean stop. A mismatch starts the image check. Under load, the newest writes follow the rollback and are intact,
-so the node also notes 8 writes every 10 s, and reads those with the next probe. A probe takes no lock, so it skips a block whose write is in flight or whose checksum has changed during the read.
-
-**Cost.** Up to 88 reads of 4 KiB for each volume and minute, also on an idle pair, and at a clean stop.
-
-**What remains.** A rollback whose sampled blocks were all overwritten before the probe, or that undoes less than 10 s of a busy volume, is found by verify or a read, like any damage.
-
-**Later changes.** [L170](bug-L170-rollback-beside-hot-blocks.md) replaced the sampling, and [S110](bug-S110-probe-delays-restart.md) and [S111](bug-S111-probe-stalls-guests.md) the schedule. [L194](bug-L194-rollback-beside-larger-hot-set.md) widened the sample, which can still miss a rollback.
-
-**Test.** `TestRollbackUnderRunningNodeIsNoticed`, with an idle pair, later writes and a clean restart.
