@@ -1,0 +1,118 @@
+package recovery
+
+import (
+	"slices"
+
+	"twindisk/internal/storage/checksum"
+)
+
+// RecordState is the state of a block's newest record in one node's log.
+type RecordState uint8
+
+const (
+	// Logged is an open record that the node has appended for a write.
+	Logged RecordState = iota
+	// Adopted is an open record that the node has only from its peer's log. The write has not touched its image.
+	Adopted
+	// Closed is a record with a close entry.
+	Closed
+	// ClosedWithPayload is a record that holds the block's data.
+	ClosedWithPayload
+)
+
+// OpenCopy is one listed node's copy of a block with an open record.
+type OpenCopy struct {
+	// Content is the checksum of the bytes in the image, unless IsUnreadable.
+	Content      checksum.Sum
+	IsUnreadable bool
+	// IsBad means that the block is in the replica's set of bad blocks.
+	IsBad  bool
+	Record RecordState
+	// ClosedSum is the checksum in the close entry, if Record is Closed.
+	ClosedSum checksum.Sum
+}
+
+// OpenBlock is one block whose newest record at least one listed node has not closed.
+type OpenBlock struct {
+	// Previous is the block's checksum before the record (E), and New the one in the record (N).
+	Previous, New checksum.Sum
+	// Copies holds one copy for each listed node, the primary's first.
+	Copies []OpenCopy
+}
+
+// OpenAction is a result of table B.
+type OpenAction uint8
+
+const (
+	// ChooseNew chooses the bytes of the write. If the source's record is ClosedWithPayload, they are that payload.
+	ChooseNew OpenAction = iota + 1
+	// ChoosePrevious chooses the bytes from before the write.
+	ChoosePrevious
+	// LeaveOpen fails reads of the block until a retry succeeds, or a write replaces the whole block.
+	LeaveOpen
+	// AcceptTorn chooses bytes that match no checksum. The other copy's are kept, and the report is `unverified`.
+	AcceptTorn
+	// MarkBad writes no image. The block becomes bad, and the report is `no-good-copy`.
+	MarkBad
+)
+
+// NoSource is the OpenDecision.Source of LeaveOpen and MarkBad.
+const NoSource = -1
+
+// OpenDecision says how a record ends for one block. The chosen bytes become durable on every listed node, then
+// each node closes the record with Sum, and only then is the block served.
+type OpenDecision struct {
+	Action OpenAction
+	// Source is the index in OpenBlock.Copies of the chosen bytes.
+	Source int
+	// Sum is the checksum for the close entry. LeaveOpen has none.
+	Sum checksum.Sum
+}
+
+// DecideOpenBlock is table B.
+func DecideOpenBlock(b OpenBlock) OpenDecision {
+	newSum, isClosed := b.getNewSum(), slices.ContainsFunc(b.Copies, OpenCopy.isClosed)
+	newSource, previousSource := b.findNewCopy(newSum), b.findCopy(b.Previous)
+	switch {
+	case newSource != NoSource: // Row 1.
+		return OpenDecision{ChooseNew, newSource, newSum}
+	case previousSource != NoSource && !isClosed: // Row 2.
+		return OpenDecision{ChoosePrevious, previousSource, b.Previous}
+	case slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsUnreadable }): // Row 3.
+		return OpenDecision{Action: LeaveOpen, Source: NoSource}
+	case !slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsBad }) && !isClosed: // Row 4.
+		source := b.findWriter()
+		return OpenDecision{AcceptTorn, source, b.Copies[source].Content}
+	default: // Row 5.
+		return OpenDecision{MarkBad, NoSource, newSum}
+	}
+}
+
+func (c OpenCopy) isClosed() bool { return c.Record == Closed || c.Record == ClosedWithPayload }
+
+// getNewSum returns N, which the checksum in a close entry replaces.
+func (b OpenBlock) getNewSum() checksum.Sum {
+	for _, c := range b.Copies {
+		if c.Record == Closed {
+			return c.ClosedSum
+		}
+	}
+	return b.New
+}
+
+func (b OpenBlock) findCopy(sum checksum.Sum) int {
+	return slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return !c.IsUnreadable && c.Content == sum })
+}
+
+// findNewCopy is findCopy, for which a logged payload is a copy too.
+func (b OpenBlock) findNewCopy(sum checksum.Sum) int {
+	if index := b.findCopy(sum); index != NoSource || sum != b.New {
+		return index
+	}
+	return slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.Record == ClosedWithPayload })
+}
+
+// findWriter returns the first node that did not adopt the record, or else the primary.
+func (b OpenBlock) findWriter() int {
+	return max(0, slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Logged }))
+}
