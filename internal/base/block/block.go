@@ -3,6 +3,7 @@ package block
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -32,11 +33,19 @@ const (
 	OpExtents
 )
 
+// IsWrite reports that the operation changes the volume's content.
+func (op Op) IsWrite() bool { return op == OpWrite || op == OpZero }
+
 // The errors of a Request.
 var (
 	ErrIO          = errors.New("input/output error")
 	ErrNoSpace     = errors.New("no space left on the backing store")
 	ErrUnavailable = errors.New("this node cannot serve the volume")
+	// ErrNotPrimary means that the request may or may not have taken effect, and that the next primary can repeat it.
+	// Request.Data is unchanged.
+	ErrNotPrimary = fmt.Errorf("%w: it is not the primary", ErrUnavailable)
+	// ErrFenced means that Request.Token is not that of the volume's attachment. The request had no effect.
+	ErrFenced = errors.New("the client has lost the volume's attachment")
 )
 
 // Extent is a byte range.
@@ -60,13 +69,15 @@ type Request struct {
 	// Offset and Length are in bytes, with any alignment. The front end keeps the
 	// range non-empty, inside the device, and within ChunkLength.
 	Offset, Length int64
+	// Token identifies the client's attachment. It is zero for a client that only reads.
+	Token Token
 
 	// Data is a private buffer of Length bytes for OpRead and OpWrite, valid from
 	// admission until Release. Copying a payload into it is the freeze copy.
 	Data []byte
 	// Extents is the sorted, disjoint result of OpExtents.
 	Extents []Extent
-	// Err is the result: nil, ErrIO, ErrNoSpace or ErrUnavailable.
+	// Err is the result: nil, or one of this package's errors.
 	Err error
 
 	// OnAdmit is called when a request for which Admit returned false is admitted.
