@@ -26,14 +26,14 @@ func TestDecideStart(t *testing.T) {
 		"promoted peer, lost log":    {func(s *Start) { s.IsPeerPromoted, s.IsLogIntact = true, false }, AwaitAuthority},
 		"no record":                  {func(s *Start) { s.HasWitnessRecord, s.IsConnected = false, true }, AwaitAuthority},
 		"lost log, unlisted":         {func(s *Start) { s.IsLogIntact, s.IsListed = false, false }, RollBack},
-		"short log, listed alone":    {func(s *Start) { s.KnownDurable, s.IsPeerListed = 6, false }, RollBack},
+		"short log, listed alone":    {func(s *Start) { s.HasKnownPositions, s.IsPeerListed = false, false }, RollBack},
 		"unlisted":                   {func(s *Start) { s.IsListed, s.MayExcludePeer = false, true }, Resync},
 		"connected":                  {func(s *Start) { s.IsConnected, s.MayExcludePeer = true, true }, Adopt},
 		"rolled-back peer":           {func(s *Start) { s.IsConnected, s.IsPeerRolledBack = true, true }, DecideAlone},
 		"listed alone":               {func(s *Start) { s.IsPeerListed, s.IsConnected = false, true }, DecideAlone},
 		"may exclude the peer":       {func(s *Start) { s.MayExcludePeer = true }, DecideAlone},
 	} {
-		node := Start{HasWitnessRecord: true, IsLogIntact: true, LogEnd: 5, KnownDurable: 5}
+		node := Start{HasWitnessRecord: true, IsLogIntact: true, HasKnownPositions: true}
 		node.IsListed, node.IsPeerListed = true, true
 		test.change(&node)
 		require.Equal(t, test.expected, DecideStart(node), name)

@@ -22,9 +22,9 @@ type Start struct {
 
 	// IsLogIntact is false if the log is lost, has a gap, or has already been found to be rolled back.
 	IsLogIntact bool
-	// LogEnd is the position at which the log ends. KnownDurable is the highest position of this log that the run
-	// directory, the connected peer or the witness knows to be durable.
-	LogEnd, KnownDurable uint64
+	// HasKnownPositions is false if the log ends before a position that the run directory, the connected peer or the
+	// witness knows to be durable.
+	HasKnownPositions bool
 
 	// IsListed and IsPeerListed describe the witness's record.
 	IsListed, IsPeerListed bool
@@ -59,7 +59,7 @@ func DecideStart(node Start) StartAction {
 	switch {
 	case node.IsPeerPromoted || !node.HasWitnessRecord: // Row 2.
 		return AwaitAuthority
-	case !node.IsLogIntact || node.LogEnd < node.KnownDurable: // Row 3.
+	case !node.IsLogIntact || !node.HasKnownPositions: // Row 3.
 		return RollBack
 	case !node.IsListed: // Row 4.
 		return Resync

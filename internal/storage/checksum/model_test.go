@@ -41,6 +41,8 @@ type model struct {
 	updateCount, flushedCount int
 	lastUpdates               [modelBlockCount/regionBlocks + 1]int
 	summary                   []byte
+	// changes holds the results of FlushChanges since the summary.
+	changes [][]byte
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -56,6 +58,13 @@ func (m *model) openTable() {
 	var err error
 	m.table, err = Open(m.host.getFiles(), m.host, NewCache(1<<(8+m.host.random.IntN(13))), testVolumeID, m.summary)
 	require.NoError(m.t, err)
+	for _, changes := range m.changes {
+		require.NoError(m.t, m.table.ApplyChanges(changes))
+	}
+	m.table.RecordChanges()
+	if m.host.random.IntN(2) == 0 {
+		m.table.LimitSummary(1)
+	}
 	clear(m.lookupCounts)
 }
 
@@ -154,7 +163,11 @@ func (m *model) checkListing() {
 
 func (m *model) startFlush() {
 	updateCount := m.updateCount
-	m.table.Flush(func(summary []byte) { m.summary, m.flushedCount = summary, updateCount })
+	if m.host.random.IntN(4) == 0 {
+		m.table.Flush(func(summary []byte) { m.summary, m.changes, m.flushedCount = summary, nil, updateCount })
+	} else {
+		m.table.FlushChanges(func(changes []byte) { m.changes, m.flushedCount = append(m.changes, changes), updateCount })
+	}
 }
 
 func (m *model) restartCleanly() {

@@ -121,6 +121,7 @@ func (r *pageRead) acceptLaterVersion(content page) {
 	if !content.isDerivedFrom(state.generation) {
 		target.dropConditionalRuns()
 	}
+	r.table.recordSegment(int(target.index))
 }
 
 func (r *pageRead) finishRead(content page, isUnreadable bool) {

@@ -41,7 +41,19 @@ func estimateSegmentSize(source *segment) int {
 	return size
 }
 
-// appendSegment appends the record of source, unless it is entirely Zero.
+func (s *segment) isZero() bool { return s.pages == nil && s.background == Zero && len(s.runs) == 0 }
+
+func (r run) appendTo(content []byte) []byte {
+	return binary.LittleEndian.AppendUint64(content, uint64(r.first)|uint64(r.end)<<16|uint64(r.sum)<<32)
+}
+
+func decodeRun(content []byte) run {
+	fields := binary.LittleEndian.Uint64(content)
+	return run{uint16(fields), uint16(fields >> 16), Sum(fields >> 32)}
+}
+
+func (r run) isValid() bool { return r.first < r.end && r.end <= blocksPerSegment }
+
 func appendSegment(content []byte, index int, source *segment) []byte {
 	kind := byte(kindZero)
 	switch {
@@ -49,8 +61,6 @@ func appendSegment(content []byte, index int, source *segment) []byte {
 		kind = kindPages
 	case source.background == Unknown:
 		kind = kindUnknown
-	case len(source.runs) == 0:
-		return content
 	}
 	content = binary.LittleEndian.AppendUint32(content, uint32(index))
 	content = binary.LittleEndian.AppendUint16(content, uint16(len(source.runs)))
@@ -63,7 +73,7 @@ func appendSegment(content []byte, index int, source *segment) []byte {
 		}
 	}
 	for _, update := range source.runs {
-		content = binary.LittleEndian.AppendUint64(content, uint64(update.first)|uint64(update.end)<<16|uint64(update.sum)<<32)
+		content = update.appendTo(content)
 	}
 	return content
 }
@@ -80,36 +90,53 @@ func DecodeFormat1Summary(content []byte, volumeID uint64) ([]byte, error) {
 	return summary, nil
 }
 
-func (t *Table) decodeSummary(content []byte) (err error) {
+func (t *Table) decodeSummary(content []byte) error {
+	content, err := t.decodeHeader(content)
+	if err != nil {
+		return err
+	}
+	return t.decodeSegments(content)
+}
+
+func (t *Table) decodeHeader(content []byte) (remaining []byte, err error) {
 	if len(content) < summaryHeaderSize {
-		return errTruncated
+		return nil, errTruncated
 	}
 	t.tableID = binary.LittleEndian.Uint64(content)
 	if t.generation = binary.LittleEndian.Uint64(content[8:]); t.generation > maxGeneration {
-		return fmt.Errorf("generation %d is out of range", t.generation)
+		return nil, fmt.Errorf("generation %d is out of range", t.generation)
 	}
-	for content = content[summaryHeaderSize:]; len(content) > 0 && err == nil; {
+	return content[summaryHeaderSize:], nil
+}
+
+func (t *Table) decodeSegments(content []byte) (err error) {
+	for minIndex := uint32(0); len(content) > 0 && err == nil; {
+		if len(content) < segmentHeaderSize {
+			return errTruncated
+		}
+		index := binary.LittleEndian.Uint32(content)
+		if index < minIndex {
+			return fmt.Errorf("segment %d is out of order", index)
+		}
+		minIndex = index + 1
 		content, err = t.decodeSegment(content)
 	}
 	return err
 }
 
-// decodeSegment adds the segment at the start of content, and returns the remaining bytes.
+// decodeSegment replaces a segment by the one at the start of content, and returns the remaining bytes.
 func (t *Table) decodeSegment(content []byte) (remaining []byte, err error) {
-	if len(content) < segmentHeaderSize {
-		return nil, errTruncated
-	}
 	index, runCount, kind := int(binary.LittleEndian.Uint32(content)), int(binary.LittleEndian.Uint16(content[4:])), content[6]
-	if index < len(t.segments) || index >= maxSegmentCount || runCount > blocksPerSegment || kind > kindPages {
+	if index >= maxSegmentCount || runCount > blocksPerSegment || kind > kindPages {
 		return nil, fmt.Errorf("invalid segment record: index %d, run count %d, kind %d", index, runCount, kind)
 	}
 	content = content[segmentHeaderSize:]
-	if kind == kindUnknown && runCount == 0 {
+	if kind == kindUnknown && runCount == 0 && t.getSegment(index).isShared() {
 		t.setSegment(index, unknownSegment)
 		return content, nil
 	}
-	target := &segment{index: int32(index)}
-	t.setSegment(index, target)
+	target := t.getOwnSegment(index)
+	target.runs, target.pages, target.background = target.runs[:0], nil, Zero
 	if kind == kindUnknown {
 		target.background = Unknown
 	}
@@ -125,9 +152,8 @@ func (t *Table) decodeSegment(content []byte) (remaining []byte, err error) {
 	}
 	t.resizeRuns(target, runCount)
 	for previousEnd := uint16(0); len(target.runs) < runCount; content = content[runSize:] {
-		fields := binary.LittleEndian.Uint64(content)
-		update := run{uint16(fields), uint16(fields >> 16), Sum(fields >> 32)}
-		if update.first < previousEnd || update.first >= update.end || update.end > blocksPerSegment {
+		update := decodeRun(content)
+		if update.first < previousEnd || !update.isValid() {
 			return nil, fmt.Errorf("segment %d: invalid run [%d, %d)", index, update.first, update.end)
 		}
 		target.runs, previousEnd = append(target.runs, update), update.end

@@ -3,6 +3,7 @@ package checksum
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,9 @@ type Table struct {
 	// than urgentRunCount. Both may contain segments that no longer qualify.
 	dirty, urgent []*segment
 	scratch       []run
+	changes       changes
+	// runLimit is the size of the run arrays above which the table writes back without a request of the cache.
+	runLimit int64
 	// runBytes is the size of all run arrays, and arrayCount their number. The cache reads runBytes.
 	runBytes   atomic.Int64
 	arrayCount int64
@@ -79,7 +83,7 @@ type Table struct {
 // may be empty or damaged. Open performs no I/O, and does not retain summary.
 func Open(files [2]store.File, executor eventloop.Executor, cache *Cache, newTableID uint64, summary []byte) (*Table, error) {
 	table := &Table{files: files, executor: executor, cache: cache, tableID: newTableID, usesBatch: cache.softLimit >= minBatchBudget}
-	table.onRequest = table.handleRequest
+	table.onRequest, table.runLimit = table.handleRequest, math.MaxInt32
 	if summary != nil {
 		if err := table.decodeSummary(summary); err != nil {
 			table.releaseMemory()
@@ -133,6 +137,7 @@ func (t *Table) fillSegment(part segmentRange, sum Sum) {
 	isWhole := part.end-part.first == blocksPerSegment
 	switch {
 	case target.isShared() && target.background == sum:
+		return
 	case target.isShared() && isWhole && sum == Zero:
 		t.setSegment(part.index, zeroSegment)
 	case target.isShared() && isWhole:
@@ -142,7 +147,9 @@ func (t *Table) fillSegment(part segmentRange, sum Sum) {
 		t.shrinkRuns(target)
 	default:
 		t.replaceRuns(part, []run{{uint16(part.first), uint16(part.end), sum}})
+		return
 	}
+	t.recordSegment(part.index)
 }
 
 // FillUnknown sets the Unknown and Lost entries among count blocks from first to Zero. The
@@ -236,13 +243,34 @@ func (t *Table) setSegment(index int, value *segment) {
 	t.segments[index] = value
 }
 
+// getOwnSegment returns a segment that may be modified.
+func (t *Table) getOwnSegment(index int) *segment {
+	if shared := t.getSegment(index); shared.isShared() {
+		t.setSegment(index, &segment{index: int32(index), background: shared.background})
+	}
+	return t.segments[index]
+}
+
 // replaceRuns replaces the runs within part by updates, and starts any write-back that is due.
 func (t *Table) replaceRuns(part segmentRange, updates []run) {
-	target := t.getSegment(part.index)
-	if target.isShared() {
-		target = &segment{index: int32(part.index), background: target.background}
-		t.setSegment(part.index, target)
+	hasGrown := t.spliceRuns(part, updates)
+	t.recordUpdates(part.index, updates)
+	if target := t.segments[part.index]; len(target.runs) > urgentRunCount && !target.isUrgent {
+		target.isUrgent = true
+		t.urgent = append(t.urgent, target)
+		t.startWriteBack()
 	}
+	if hasGrown {
+		t.cache.requestWriteBack()
+	}
+	if hasGrown && t.exceedsRunLimit() {
+		t.startWriteBack()
+	}
+}
+
+// spliceRuns replaces the runs within part by updates, and reports whether the segment needed a larger array.
+func (t *Table) spliceRuns(part segmentRange, updates []run) (isGrowing bool) {
+	target := t.getOwnSegment(part.index)
 	low, high := findRuns(target.runs, part.first, part.end)
 	var before, after []run
 	if low < high {
@@ -255,7 +283,7 @@ func (t *Table) replaceRuns(part segmentRange, updates []run) {
 	}
 	newHigh := low + len(before) + len(updates) + len(after)
 	length := len(target.runs) + newHigh - high
-	isGrowing := length > cap(target.runs)
+	isGrowing = length > cap(target.runs)
 	if isGrowing {
 		t.resizeRuns(target, length)
 	}
@@ -263,15 +291,7 @@ func (t *Table) replaceRuns(part segmentRange, updates []run) {
 		copy(target.runs[newHigh:length], target.runs[high:])
 	}
 	target.runs = append(append(append(target.runs[:low], before...), updates...), after...)[:length]
-
-	if length > urgentRunCount && !target.isUrgent {
-		target.isUrgent = true
-		t.urgent = append(t.urgent, target)
-		t.startWriteBack()
-	}
-	if isGrowing {
-		t.cache.requestWriteBack()
-	}
+	return isGrowing
 }
 
 // resizeRuns gives target an array for capacity runs, and accounts for it.
@@ -295,6 +315,7 @@ func (t *Table) getMeanRunBytes() int64 { return t.runBytes.Load() / max(1, t.ar
 func (t *Table) discardPage(target *segment, pageInSegment int, cause error) {
 	target.setPageState(pageInSegment, makeUniformState(Lost))
 	target.dropConditionalRuns()
+	t.recordSegment(int(target.index))
 	t.logLoss(cause)
 }
 

@@ -61,8 +61,15 @@ func (w *writeBack) serveWaiters() {
 // IsCongested reports whether the caller should delay updates, because write-back
 // has not kept the node within its memory budget. Updates are accepted regardless.
 func (t *Table) IsCongested() bool {
-	return t.cache.runBytes.Load() > t.cache.hardLimit && t.runBytes.Load() > 0
+	runBytes := t.runBytes.Load()
+	return t.cache.runBytes.Load() > t.cache.hardLimit && runBytes > 0 || runBytes > t.runLimit+t.runLimit/4
 }
+
+// LimitSummary bounds the runs of a table of which segmentCount segments have sums. The table is congested before its
+// summary exceeds GetMaxSummarySize.
+func (t *Table) LimitSummary(segmentCount int64) { t.runLimit = getRunLimit(segmentCount) }
+
+func (t *Table) exceedsRunLimit() bool { return t.runBytes.Load() > t.runLimit }
 
 // ObserveProgress returns a function that reports whether, since its last call, the table has finished a write-back or the
 // node's runs have reached a new minimum. Other tables' write-backs thus cannot hide a hung one without end.
@@ -150,7 +157,7 @@ func (t *Table) selectVictim() *segment {
 			return target
 		}
 	}
-	if !t.hasRequest && len(t.congestionCallbacks) == 0 {
+	if !t.hasRequest && len(t.congestionCallbacks) == 0 && !t.exceedsRunLimit() {
 		return nil
 	}
 	for candidateCount := 0; len(t.dirty) > 0; {
@@ -262,6 +269,9 @@ func (w *writeBack) finishWriteBack(isDurable bool, err error) {
 	}
 	if m.dropsConditional {
 		target.dropConditionalRuns()
+	}
+	if isDurable && (len(m.runs) > 0 || slices.Contains(m.isChanged[:], true)) || m.dropsConditional {
+		table.recordSegment(int(target.index))
 	}
 	if m.lossErr != nil {
 		table.logLoss(m.lossErr)

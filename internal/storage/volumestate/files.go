@@ -1,0 +1,70 @@
+package volumestate
+
+import (
+	"errors"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/metadata"
+)
+
+// ListPaths returns the two state files and the two table files of the volume whose Options.Path is path.
+func ListPaths(path string) []string {
+	return []string{path + ".checkpoint", path + ".checkpoint.mirror", path + ".checksums", path + ".checksums.mirror"}
+}
+
+// Remove deletes the files of a closed state. It blocks.
+func Remove(fileSystem store.FileSystem, path string) (err error) {
+	for _, filePath := range ListPaths(path) {
+		err = errors.Join(err, fileSystem.Remove(filePath))
+	}
+	return err
+}
+
+// filePair is a file and its mirror.
+type filePair [2]store.File
+
+// openFiles opens the state files and the table files, and creates those that are missing.
+func openFiles(t *task.Task, options Options) (stateFiles, tableFiles filePair, err error) {
+	var files []store.File
+	err = t.Offload(func() error {
+		for _, path := range ListPaths(options.Path) {
+			file, err := options.FileSystem.Open(path, true, options.Executor)
+			if err != nil {
+				return errors.Join(err, closeFiles(files))
+			}
+			files = append(files, file)
+		}
+		return nil
+	})
+	if err != nil {
+		return stateFiles, tableFiles, err
+	}
+	return filePair(files[:2]), filePair(files[2:]), nil
+}
+
+func closeFiles(files []store.File) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// runOps runs ops in order on both files at once.
+func (p filePair) runOps(t *task.Task, ops ...store.Op) error {
+	return task.ForEach(t, p[:], len(p), func(t *task.Task, file store.File) error {
+		for _, op := range ops {
+			if err := metadata.RunOp(t, file, &op); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// allocate reserves length bytes at offset in both files, and extends them to that range's end.
+func (p filePair) allocate(t *task.Task, offset, length int64) error {
+	return p.runOps(t,
+		store.Op{Kind: store.Allocate, Offset: offset, Length: length},
+		store.Op{Kind: store.Extend, Length: offset + length})
+}

@@ -1,0 +1,47 @@
+package volumestate
+
+import "fmt"
+
+// Condition says whether a replica holds the volume's acknowledged writes, and if not, why.
+type Condition uint8
+
+const (
+	// Current is a replica that has received every write, unless the witness has excluded its node.
+	Current Condition = iota
+	// Outdated is a replica that has missed writes, which the dirty sets and the logs name.
+	Outdated
+	// NeverCopied is a replica whose first copy is unfinished.
+	NeverCopied
+	// RolledBack is a replica whose log or state is lost, or is older than it was.
+	RolledBack
+	// ImageReplaced is a replica whose image is not the one that its state describes.
+	ImageReplaced
+)
+
+var conditionNames = [...]string{"current", "outdated", "never-copied", "rolled-back", "image-replaced"}
+
+func (c Condition) String() string {
+	if int(c) >= len(conditionNames) {
+		return fmt.Sprintf("Condition(%d)", uint8(c))
+	}
+	return conditionNames[c]
+}
+
+// MaxBackupCount is the number of backups since which a volume can track its changes.
+const MaxBackupCount = 4
+
+// Header is the part of a state that has a constant size. It is stored as JSON, whole in every commit.
+type Header struct {
+	Condition Condition `json:"condition"`
+	// Position is the highest write position that the state covers, and PeerPosition the highest that the peer is
+	// known to hold.
+	Position     uint64 `json:"position"`
+	PeerPosition uint64 `json:"peer_position"`
+	// ReplayOffset is the offset in the node's log from which records still apply to this state.
+	ReplayOffset uint64 `json:"replay_offset"`
+	// LogRun and LogOffset are a position that the node's log had durably reached.
+	LogRun    uint64 `json:"log_run"`
+	LogOffset uint64 `json:"log_offset"`
+	// BackupIDs names the backup at which each set of State.Changed began, or holds 0.
+	BackupIDs [MaxBackupCount]uint64 `json:"backup_ids,omitzero"`
+}
