@@ -22,10 +22,11 @@ const (
 	// blocks in spite of RWF_NOWAIT. Each file may hold minSlotsPerFile whatever the others do.
 	maxNodeSlotCount, minSlotsPerFile, maxSlotsPerFile = 88, 2, 32
 
-	aioCommandRead  = 0 // IOCB_CMD_PREAD
-	aioCommandWrite = 1 // IOCB_CMD_PWRITE
-	aioCommandSync  = 3 // IOCB_CMD_FDSYNC
-	aioFlagEventFD  = 1 // IOCB_FLAG_RESFD
+	aioCommandRead        = 0 // IOCB_CMD_PREAD
+	aioCommandWrite       = 1 // IOCB_CMD_PWRITE
+	aioCommandSync        = 3 // IOCB_CMD_FDSYNC
+	aioCommandWriteVector = 8 // IOCB_CMD_PWRITEV
+	aioFlagEventFD        = 1 // IOCB_FLAG_RESFD
 )
 
 var aioCommands = [...]uint16{Read: aioCommandRead, Write: aioCommandWrite, Sync: aioCommandSync}
@@ -236,6 +237,11 @@ func (q *aioQueue) assignSlot(r *request) bool {
 		r.control.transferFlags, r.control.offset = unix.RWF_NOWAIT, r.op.Offset
 		r.control.buffer, r.control.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(r.op.Data)))), uint64(len(r.op.Data))
 	}
+	if len(r.op.Gathered) > 0 {
+		r.vectors = appendVectors(appendVectors(r.vectors[:0], r.op.Data), r.op.Gathered...)
+		r.control.command = aioCommandWriteVector
+		r.control.buffer, r.control.length = uint64(uintptr(unsafe.Pointer(&r.vectors[0]))), uint64(len(r.vectors))
+	}
 	if r.file.descriptor.overwrites.isOverwrite(r.op) {
 		r.control.transferFlags = 0
 	}
@@ -248,6 +254,13 @@ func (q *aioQueue) assignSlot(r *request) bool {
 		return false
 	}
 	return true
+}
+
+func appendVectors(vectors []unix.Iovec, buffers ...[]byte) []unix.Iovec {
+	for _, buffer := range buffers {
+		vectors = append(vectors, unix.Iovec{Base: unsafe.SliceData(buffer), Len: uint64(len(buffer))})
+	}
+	return vectors
 }
 
 // refuse ends a request that has not started.

@@ -48,7 +48,7 @@ func (d *descriptor) perform(op *Op) error {
 	for {
 		err := d.dispatch(op)
 		if errors.Is(err, unix.ENOSPC) && d.reserve != nil && (op.Kind == Write || op.Kind == WriteZeros) {
-			err = d.reserve.retryWithSpace(max(op.Length, int64(len(op.Data))), true, func() error { return d.dispatch(op) }, err)
+			err = d.reserve.retryWithSpace(max(op.Length, op.GetDataLength()), true, func() error { return d.dispatch(op) }, err)
 		}
 		if errors.Is(err, unix.ENOSPC) && d.isStillFull() {
 			return errStillFull
@@ -79,10 +79,14 @@ func (d *descriptor) dispatch(op *Op) error {
 		}
 		return d.read(op.Data, op.Offset)
 	case Write:
+		flags := 0
 		if op.IsDurable {
-			return d.write(op.Data, op.Offset, unix.RWF_DSYNC)
+			flags = unix.RWF_DSYNC
 		}
-		return d.write(op.Data, op.Offset, 0)
+		if len(op.Gathered) > 0 {
+			return d.writeGathered(op, flags)
+		}
+		return d.write(op.Data, op.Offset, flags)
 	case Sync:
 		return unix.Fdatasync(d.fd)
 	case Discard:
@@ -156,6 +160,20 @@ func (d *descriptor) write(data []byte, offset int64, flags int) error {
 		data, offset = data[count:], offset+int64(count)
 	}
 	return nil
+}
+
+// writeGathered writes all of op.Data and op.Gathered. flags are those of pwritev2.
+func (d *descriptor) writeGathered(op *Op, flags int) error {
+	var array [8][]byte // Most writes need no allocation.
+	buffers := append(append(array[:0], op.Data), op.Gathered...)
+	writtenCount, err := unix.Pwritev2(d.fd, buffers, op.Offset, flags)
+	// After a short write, the remaining buffers follow one by one.
+	for index, offset := 0, op.Offset; err == nil && index < len(buffers); index++ {
+		skippedCount := min(writtenCount, len(buffers[index]))
+		err = d.write(buffers[index][skippedCount:], offset+int64(skippedCount), flags)
+		writtenCount, offset = writtenCount-skippedCount, offset+int64(len(buffers[index]))
+	}
+	return err
 }
 
 func (d *descriptor) writeOnce(data []byte, offset int64, flags int) (int, error) {

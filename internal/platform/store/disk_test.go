@@ -137,6 +137,12 @@ func checkAgainstModel(t *testing.T, path string) {
 				op.Data = buffer[offset:][:length]
 				_, _ = source.Read(op.Data)
 				copy(expected[offset:], op.Data)
+				if choice >= 12 { // The buffers of a gathered write are in reverse order in memory.
+					blocks := slices.Collect(slices.Chunk(op.Data, block.Size))
+					slices.Reverse(blocks)
+					op.Data, op.Gathered, op.IsDurable = blocks[0], blocks[1:], choice == 15
+					copy(expected[offset:], slices.Concat(blocks...))
+				}
 			}
 			ops = append(ops, op)
 		}

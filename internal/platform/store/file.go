@@ -50,6 +50,7 @@ type request struct {
 
 	queue     *aioQueue
 	control   aioControlBlock
+	vectors   []unix.Iovec
 	aioResult int64
 	isRefused bool
 	// isDurable means that the kernel has synced the write.
@@ -150,7 +151,7 @@ func (r *request) readAndProcess() {
 func (r *request) onAIODone() {
 	errno := unix.Errno(max(-r.aioResult, 0))
 	switch {
-	case r.aioResult == int64(len(r.op.Data)):
+	case r.aioResult == r.op.GetDataLength():
 		r.isDurable = r.op.isSyncingWrite()
 		r.complete(nil)
 	case r.op.Kind == Sync && !r.isRefused:

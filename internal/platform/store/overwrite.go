@@ -51,7 +51,7 @@ func (d *overwriteDetector) countThreadOperation(op *Op, delta int32) {
 
 // isOverwrite reports whether op is a write that neither allocates nor waits for an operation that does.
 func (d *overwriteDetector) isOverwrite(op *Op) bool {
-	return d != nil && op.Kind == Write && d.changeCount.Load() == 0 && d.isWritten(uint64(op.Offset), uint64(len(op.Data))) //nolint:gosec // Offsets are not negative.
+	return d != nil && op.Kind == Write && d.changeCount.Load() == 0 && d.isWritten(uint64(op.Offset), uint64(op.GetDataLength())) //nolint:gosec // Offsets are not negative.
 }
 
 // isWritten reports whether a few initialized and unshared extents cover the range.

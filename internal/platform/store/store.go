@@ -45,7 +45,9 @@ type Op struct {
 	Kind           Kind
 	Offset, Length int64
 	Data           []byte
-	Extents        []block.Extent
+	// Gathered holds up to 1,023 further buffers of a Write, which follow Data in the file. Each is aligned like Data.
+	Gathered [][]byte
+	Extents  []block.Extent
 	// Process, unless it is nil, follows a successful Read and precedes OnDone. Both the read and Process then
 	// run on another goroutine, without a limit on their number, and take no time from the executor.
 	Process func()
@@ -68,6 +70,15 @@ type Op struct {
 
 	// keepsClean is set by Submit, from file.canStayClean.
 	keepsClean bool
+}
+
+// GetDataLength returns the total length of Data and Gathered.
+func (op *Op) GetDataLength() int64 {
+	length := len(op.Data)
+	for _, buffer := range op.Gathered {
+		length += len(buffer)
+	}
+	return int64(length)
 }
 
 // isSyncingWrite reports whether op is submitted to the AIO queue with RWF_DSYNC.

@@ -131,7 +131,7 @@ func (f *file) Submit(op *store.Op) {
 	case kind == FailingSyncs && op.Kind == store.Sync:
 		f.loseUnsyncedBlocks()
 		f.failOperation(op, unix.EIO)
-	case kind == FullDisk && op.Kind == store.Write && f.hasHole(op.Offset, int64(len(op.Data))),
+	case kind == FullDisk && op.Kind == store.Write && f.hasHole(op.Offset, op.GetDataLength()),
 		kind == FullDisk && op.Kind == store.WriteZeros && f.hasHole(op.Offset, op.Length):
 		f.failOperation(op, unix.ENOSPC)
 	default:

@@ -52,7 +52,7 @@ func requireSuccess(err error) {
 func (f *file) submitVolatile(op *store.Op) {
 	switch op.Kind {
 	case store.Write:
-		f.saveRange(op.Offset, int64(len(op.Data)))
+		f.saveRange(op.Offset, op.GetDataLength())
 		if op.IsDurable {
 			f.submitDurableWrite(op)
 			return
@@ -109,7 +109,7 @@ func (f *file) submitDurableWrite(op *store.Op) {
 		if f.lossCount != lossCount {
 			op.Err = newInjectedError(f.reader.Name(), unix.EIO)
 		} else if op.Err == nil && kind != IgnoredSyncs {
-			f.appendRecord(newRecord(op.Offset, -int64(len(op.Data))))
+			f.appendRecord(newRecord(op.Offset, -op.GetDataLength()))
 		}
 		op.OnDone()
 	}

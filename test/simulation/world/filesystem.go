@@ -196,7 +196,7 @@ func (f *file) Submit(op *store.Op) {
 	if f.isClosed {
 		panic("world: File.Submit was called after Close for " + f.path)
 	}
-	if op.Offset < 0 || op.Length < 0 || (op.Offset|op.Length|int64(len(op.Data)))%block.Size != 0 {
+	if op.Offset < 0 || op.Length < 0 || (op.Offset|op.Length|op.GetDataLength())%block.Size != 0 {
 		panic(fmt.Sprintf("world: unaligned operation on %s: offset %d, length %d, %d data bytes", f.path, op.Offset, op.Length, len(op.Data)))
 	}
 	if !f.process.isDead {

@@ -64,7 +64,7 @@ func (o *operation) apply() {
 	}
 	if disk.world.IsTracing() {
 		disk.world.Tracef("%s: %s %s offset %d, length %d, %d data bytes: error %v",
-			disk.host.Node, kindNames[op.Kind], o.file.path, op.Offset, op.Length, len(op.Data), op.Err)
+			disk.host.Node, kindNames[op.Kind], o.file.path, op.Offset, op.Length, op.GetDataLength(), op.Err)
 	}
 	if disk.Observer != nil {
 		disk.Observer(o.file.path, op)
@@ -201,9 +201,13 @@ func (o *operation) write(isPartial bool) error {
 		}
 		return nil
 	}
-	w.AddToHash(xxh3.Hash(op.Data) ^ uint64(op.Offset)) //nolint:gosec // Only the bits matter.
+	data := op.Data
+	if len(op.Gathered) > 0 {
+		data = slices.Concat(op.Data, slices.Concat(op.Gathered...))
+	}
+	w.AddToHash(xxh3.Hash(data) ^ uint64(op.Offset)) //nolint:gosec // Only the bits matter.
 	index := op.Offset / block.Size
-	for content := range slices.Chunk(op.Data, block.Size) {
+	for content := range slices.Chunk(data, block.Size) {
 		if isFull && node.blocks[index].getCurrent() == nil && !node.isAllocated(rangeset.Range{First: index, Count: 1}) {
 			return unix.ENOSPC
 		}
