@@ -57,7 +57,8 @@ func (l *Log) eraseStep(t *task.Task, step offsetRange, zeros []byte) error {
 			if erased.start >= erased.end {
 				continue
 			}
-			if err := l.ring.transfer(t, store.Write, fileIndex, erased.start, zeros[:erased.end-erased.start]); err != nil {
+			buffer := zeros[:erased.end-erased.start]
+			if err := l.ring.transfer(t, store.Write, fileIndex, erased.start, buffer); err != nil {
 				return err
 			}
 		}

@@ -29,8 +29,10 @@ type fileReader struct {
 }
 
 func newFileReader(r *ring, fileIndex int, hasHeader bool) *fileReader {
-	window := bufferpool.AllocateAligned(int(min(r.size, windowSize)))
-	return &fileReader{ring: r, fileIndex: fileIndex, hasHeader: hasHeader, window: window, readErrors: map[Offset]error{}}
+	return &fileReader{
+		ring: r, fileIndex: fileIndex, hasHeader: hasHeader,
+		window: bufferpool.AllocateAligned(int(min(r.size, windowSize))), readErrors: map[Offset]error{},
+	}
 }
 
 // read returns size bytes at offset, which are valid until the next call.
@@ -65,7 +67,8 @@ func (r *fileReader) loadPart(t *task.Task, offset Offset, part []byte) {
 // readBatchHeader returns false unless the block at offset is plausible as the start of a batch of the log with h.
 func (r *fileReader) readBatchHeader(t *task.Task, offset Offset, h header) (batchHeader, bool) {
 	b := decodeBatchHeader(r.read(t, offset, block.Size))
-	return b, b.offset == offset && b.durable <= offset && b.entriesEnd >= batchHeaderSize && b.payloadSize%block.Size == 0 &&
+	return b, b.offset == offset && b.durable <= offset &&
+		b.entriesEnd >= batchHeaderSize && b.payloadSize%block.Size == 0 &&
 		b.getSize() <= getMaxBatchSize(h.size) && offset+Offset(b.getSize()) <= h.start+Offset(h.size)
 }
 

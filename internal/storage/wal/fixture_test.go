@@ -179,7 +179,7 @@ func (f *fixture) requireEntries(expected, actual []*testEntry) {
 	}
 }
 
-// newEntry returns a unique entry with dataSize further bytes. Each block of its payload starts with its data's first 8 bytes.
+// newEntry returns an entry whose data and payload repeat a unique tag. The data has 8 + dataSize bytes.
 func (f *fixture) newEntry(dataSize, blockCount int) *testEntry {
 	f.entryCount++
 	tag := binary.BigEndian.AppendUint64(nil, 0xa5a5<<48|f.entryCount)

@@ -170,12 +170,13 @@ func decodeHeader(content []byte, owner string) (header, bool) {
 		return header{}, false
 	}
 	h := header{
-		generation: f.Generation, secret: f.Secret, size: int64(f.Size), start: Offset(f.Start), durable: Offset(f.Durable),
-		isMirrored: f.IsMirrored, isStopped: f.IsStopped,
+		generation: f.Generation, secret: f.Secret, size: int64(f.Size),
+		start: Offset(f.Start), durable: Offset(f.Durable), isMirrored: f.IsMirrored, isStopped: f.IsStopped,
 	}
 	remaining := content[8+fieldsSize:]
 	for range f.RunCount {
-		h.runs = append(h.runs, run{id: littleEndian.Uint64(remaining), start: Offset(littleEndian.Uint64(remaining[8:]))})
+		id, start := littleEndian.Uint64(remaining), littleEndian.Uint64(remaining[8:])
+		h.runs = append(h.runs, run{id: id, start: Offset(start)})
 		remaining = remaining[16:]
 	}
 	h.state = append([]byte(nil), remaining[:f.StateSize]...)

@@ -13,7 +13,9 @@ import (
 )
 
 // interruptAtEachEvent runs the task that prepare returns, with a power loss after 0, 1, 2 and more events.
-func interruptAtEachEvent(t *testing.T, prepare func(f *fixture) func(*task.Task) error, check func(f *fixture, isDone bool)) {
+func interruptAtEachEvent(
+	t *testing.T, prepare func(f *fixture) func(*task.Task) error, check func(f *fixture, isDone bool),
+) {
 	for seed := range uint64(8) {
 		for eventCount, isDone := 0, false; !isDone; eventCount++ {
 			f := newFixture(t, seed)
@@ -84,7 +86,8 @@ func TestInterruptedCheckpoint(t *testing.T) {
 func TestInvalidArguments(t *testing.T) {
 	f := newFixture(t, 1)
 	for _, size := range []int64{0, MinSize - block.Size, MinSize + 1, MaxSize + block.Size} {
-		require.ErrorContains(t, f.runTask(func(t *task.Task) error { return f.log.Reset(t, size, 0, nil) }), "log size")
+		err := f.runTask(func(t *task.Task) error { return f.log.Reset(t, size, 0, nil) })
+		require.ErrorContains(t, err, "log size")
 	}
 	state := make([]byte, MaxStateSize+1)
 	require.ErrorContains(t, f.runTask(func(t *task.Task) error { return f.log.Checkpoint(t, 0, state) }), "limit")
@@ -202,7 +205,9 @@ func TestEraseWaitsForBatchOverRetiredPayload(t *testing.T) {
 	f := newFixture(t, 1)
 	retired := f.appendBatches(16, 3)
 	f.checkpointAll()
-	f.disk.GetExtraDelay = func(_ string, op *store.Op) time.Duration { return time.Duration(len(op.Gathered)) * time.Second }
+	f.disk.GetExtraDelay = func(_ string, op *store.Op) time.Duration {
+		return time.Duration(len(op.Gathered)) * time.Second
+	}
 	f.startAppend(f.newEntry(40, 3))
 	f.requireSuccess(f.log.EraseRetired)
 	require.False(t, f.hasPayload(retired[0]))

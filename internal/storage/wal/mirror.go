@@ -23,7 +23,8 @@ func (l *Log) SetMirrored(t *task.Task, isMirrored bool) error {
 		err := l.runMaintenance(t, func() error {
 			switch next := l.header; {
 			case l.isMirrorRequested && p.mirrorStart == noOffset: // A Start or Reset has intervened.
-			case l.isMirrorRequested && p.mirrorStart > p.start && !faultpoint.IsActive("log-mirror-lacks-earlier-batches"):
+			case l.isMirrorRequested && p.mirrorStart > p.start &&
+				!faultpoint.IsActive("log-mirror-lacks-earlier-batches"):
 				return l.extendMirror(t, buffer)
 			case l.isMirrorRequested != next.isMirrored:
 				next.isMirrored = l.isMirrorRequested

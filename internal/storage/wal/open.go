@@ -114,7 +114,8 @@ func (l *Log) load(t *task.Task, visit func(Entry)) (Summary, error) {
 		Condition: Intact, Cause: s.damage, Start: l.header.start,
 		End: Position{Run: l.header.runs.getLastID(), Offset: end}, State: l.header.state,
 	}
-	if known := l.pipeline.volatile.get(); s.damage == nil && known != (Position{}) && !l.header.runs.contains(known, end) {
+	known := l.pipeline.volatile.get()
+	if s.damage == nil && known != (Position{}) && !l.header.runs.contains(known, end) {
 		summary.Cause = fmt.Errorf("the log ends at %+v, and lacks the position %+v of this boot", summary.End, known)
 	}
 	if summary.Cause != nil {
@@ -140,7 +141,8 @@ func (l *Log) openFile(t *task.Task, fileIndex int) error {
 func (l *Log) readHeader(t *task.Task, fileIndex int) (newest header, readErr error) {
 	content := bufferpool.AllocateAligned(block.Size)
 	for slot := range int64(slotCount) {
-		if err := l.ring.runOp(t, fileIndex, &store.Op{Kind: store.Read, Offset: slot * block.Size, Data: content}); err != nil {
+		read := &store.Op{Kind: store.Read, Offset: slot * block.Size, Data: content}
+		if err := l.ring.runOp(t, fileIndex, read); err != nil {
 			readErr = err
 			continue
 		}

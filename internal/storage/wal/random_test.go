@@ -151,7 +151,8 @@ func (h *history) requireErased() {
 			}
 			for _, e := range h.entries {
 				isErased := e.offset < h.erasedEnd && len(e.payload) > 0
-				require.False(h, isErased && slices.Equal(e.data[:8], content[:8]), "block %d of %s is not erased", index, path)
+				require.False(h, isErased && slices.Equal(e.data[:8], content[:8]),
+					"block %d of %s is not erased", index, path)
 			}
 		}
 	}
@@ -177,8 +178,11 @@ func (h *history) damageOneFile() {
 func (h *history) checkOpen() {
 	h.requireOpen(Intact)
 	start := h.summary.Start
-	require.True(h, h.minStart <= start && start <= h.maxStart, "start %d is not from %d to %d", start, h.minStart, h.maxStart)
-	first, _ := slices.BinarySearchFunc(h.entries, start, func(e *testEntry, start Offset) int { return int(e.offset - start) })
+	require.True(h, h.minStart <= start && start <= h.maxStart,
+		"start %d is not from %d to %d", start, h.minStart, h.maxStart)
+	first, _ := slices.BinarySearchFunc(h.entries, start, func(e *testEntry, start Offset) int {
+		return int(e.offset - start)
+	})
 	count := first + len(h.found)
 	require.True(h, h.durableCount <= count && count <= len(h.entries), "%d of %d entries were durable, and %d remain",
 		h.durableCount, len(h.entries), count)
@@ -214,7 +218,8 @@ func TestRandomHistories(t *testing.T) {
 				if hasErrors {
 					h.disk.Faults = world.DiskFaults{WriteErrorRate: 0.01, SyncErrorRate: 0.01}
 				}
-				h.disk.Faults.ExtraDelay = world.Delay{SpikeRate: 0.1, SpikeMax: time.Duration(h.random.IntN(20)) * time.Millisecond}
+				maxDelay := time.Duration(h.random.IntN(20)) * time.Millisecond
+				h.disk.Faults.ExtraDelay = world.Delay{SpikeRate: 0.1, SpikeMax: maxDelay}
 				for _, finished := range h.runSteps() {
 					require.True(t, hasErrors || finished.err == nil, "error %v", finished.err)
 				}

@@ -63,7 +63,8 @@ func (r *ring) transfer(t *task.Task, kind store.Kind, fileIndex int, offset Off
 }
 
 func (r *ring) writeHeader(t *task.Task, fileIndex int, slot int64, content []byte) error {
-	return r.runOp(t, fileIndex, &store.Op{Kind: store.Write, Offset: slot * block.Size, Data: content, IsDurable: true})
+	write := &store.Op{Kind: store.Write, Offset: slot * block.Size, Data: content, IsDurable: true}
+	return r.runOp(t, fileIndex, write)
 }
 
 // forEachFile runs body for both files concurrently.
@@ -104,7 +105,9 @@ func (r *ring) allocateFiles(t *task.Task) error {
 func (r *ring) zeroFiles(t *task.Task) error {
 	if !faultpoint.IsActive("log-reset-keeps-header") {
 		zeros := bufferpool.AllocateAligned(ringFileOffset)
-		err := r.forEachFile(t, func(t *task.Task, fileIndex int) error { return r.writeHeader(t, fileIndex, 0, zeros) })
+		err := r.forEachFile(t, func(t *task.Task, fileIndex int) error {
+			return r.writeHeader(t, fileIndex, 0, zeros)
+		})
 		if err != nil {
 			return err
 		}

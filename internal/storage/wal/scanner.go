@@ -41,7 +41,7 @@ func newScanner(r *ring, newest header, headers [fileCount]header) *scanner {
 func (s *scanner) scanBatches(t *task.Task, visit func(Entry)) Offset {
 	offset, previous := s.header.start, batchHeader{}
 	for {
-		if h, isValid := s.visitBatch(t, offset, previous, visit); isValid {
+		if h := s.visitBatch(t, offset, previous, visit); h.offset != 0 {
 			offset, previous = offset+Offset(h.getSize()), h
 			continue
 		}
@@ -50,13 +50,14 @@ func (s *scanner) scanBatches(t *task.Task, visit func(Entry)) Offset {
 		if !isGap {
 			return offset
 		}
-		s.damage = cmp.Or(s.damage, fmt.Errorf("the durable batch at offset %d is lost, and a later one is valid", offset))
+		s.damage = cmp.Or(s.damage, fmt.Errorf("the batch at offset %d is lost, and later ones are durable", offset))
 		offset, previous = next, batchHeader{}
 	}
 }
 
-// visitBatch passes the entries of the batch at offset to visit. previous is the zero value if it is unknown.
-func (s *scanner) visitBatch(t *task.Task, offset Offset, previous batchHeader, visit func(Entry)) (batchHeader, bool) {
+// visitBatch passes the entries of the batch at offset to visit. Its result is the zero value if there is none,
+// and previous is if that batch is unknown.
+func (s *scanner) visitBatch(t *task.Task, offset Offset, previous batchHeader, visit func(Entry)) batchHeader {
 	var found batchHeader
 	var hasBatch [fileCount]bool
 	for _, r := range s.readers {
@@ -73,14 +74,14 @@ func (s *scanner) visitBatch(t *task.Task, offset Offset, previous batchHeader, 
 		}
 	}
 	if found.offset == 0 {
-		return found, false
+		return found
 	}
 	for _, r := range s.readers {
 		if !hasBatch[r.fileIndex] {
 			s.addMissingRange(r.fileIndex, offsetRange{offset, offset + Offset(found.getSize())})
 		}
 	}
-	return found, true
+	return found
 }
 
 // isSuccessor rejects a stale batch: one that an earlier run has left after the end at which a later run began.

@@ -10,7 +10,7 @@ const (
 	volatileRegionSize = 16
 )
 
-// volatilePosition is the durable position in the run directory. It exposes a log that has lost batches during one boot.
+// volatilePosition is the durable position in the run directory. It exposes a loss of batches during one boot.
 type volatilePosition struct {
 	regions store.VolatileStore
 	// region holds the run and the offset.

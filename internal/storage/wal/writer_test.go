@@ -106,7 +106,8 @@ func TestFullRingWaitsForCheckpoint(t *testing.T) {
 	f.world.RunFor(time.Second)
 	require.False(t, waiting.isDone)
 	checkpoint := func(index int) {
-		f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, entries[index].offset, []byte("state")) })
+		start := entries[index].offset
+		f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, start, []byte("state")) })
 		f.world.RunFor(time.Second)
 	}
 	checkpoint(1)
