@@ -14,7 +14,7 @@ packages=$("$go" list "${patterns[@]}")
 batch_packages=() system_packages=() unit_packages=() known_bug_packages=()
 for package in $packages; do
 	case $package in
-	*/spec | */test/simulation* | */test/faultpoint) batch_packages+=("$package") ;;
+	*/spec | */spec/* | */test/simulation* | */test/faultpoint) batch_packages+=("$package") ;;
 	*/test/knownbugs) known_bug_packages+=("$package") ;;
 	*/test/campaign) system_packages=("$package" "${system_packages[@]}") ;; # It takes longest.
 	*/test/*) system_packages+=("$package") ;;

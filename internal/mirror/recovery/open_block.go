@@ -14,7 +14,7 @@ const (
 	Logged RecordState = iota
 	// Adopted is an open record that the node has only from its peer's log. The write has not touched its image.
 	Adopted
-	// Closed is a record with a close entry.
+	// Closed is a record that the node has closed. It has no open one for the block.
 	Closed
 	// ClosedWithPayload is a record that holds the block's data.
 	ClosedWithPayload
@@ -28,14 +28,14 @@ type OpenCopy struct {
 	// IsBad means that the block is in the replica's set of bad blocks.
 	IsBad  bool
 	Record RecordState
-	// ClosedSum is the checksum in the close entry, if Record is Closed.
-	ClosedSum checksum.Sum
+	// Expected is the checksum in the node's table: the one from before the record, or with Closed its result.
+	Expected checksum.Sum
 }
 
 // OpenBlock is one block whose newest record at least one listed node has not closed.
 type OpenBlock struct {
-	// Previous is the block's checksum before the record (E), and New the one in the record (N).
-	Previous, New checksum.Sum
+	// New is the checksum in the record.
+	New checksum.Sum
 	// Copies holds one copy for each listed node, the primary's first.
 	Copies []OpenCopy
 }
@@ -71,16 +71,18 @@ type OpenDecision struct {
 
 // DecideOpenBlock is table B.
 func DecideOpenBlock(b OpenBlock) OpenDecision {
-	newSum, isClosed := b.getNewSum(), slices.ContainsFunc(b.Copies, OpenCopy.isClosed)
-	newSource, previousSource := b.findNewCopy(newSum), b.findCopy(b.Previous)
+	newSum, previousSum := b.getNewSum(), b.getPreviousSum()
+	newSource, previousSource := b.findNewCopy(newSum), b.findCopy(previousSum)
+	isClosed := slices.ContainsFunc(b.Copies, OpenCopy.isClosed)
+	isBad := slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsBad })
 	switch {
 	case newSource != NoSource: // Row 1.
 		return OpenDecision{ChooseNew, newSource, newSum}
 	case previousSource != NoSource && !isClosed: // Row 2.
-		return OpenDecision{ChoosePrevious, previousSource, b.Previous}
+		return OpenDecision{ChoosePrevious, previousSource, previousSum}
 	case slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsUnreadable }): // Row 3.
 		return OpenDecision{Action: LeaveOpen, Source: NoSource}
-	case !slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsBad }) && !isClosed: // Row 4.
+	case !isBad && !isClosed && previousSum != newSum: // Row 4.
 		source := b.findWriter()
 		return OpenDecision{AcceptTorn, source, b.Copies[source].Content}
 	default: // Row 5.
@@ -93,11 +95,21 @@ func (c OpenCopy) isClosed() bool { return c.Record == Closed || c.Record == Clo
 // getNewSum returns N, which the checksum in a close entry replaces.
 func (b OpenBlock) getNewSum() checksum.Sum {
 	for _, c := range b.Copies {
-		if c.Record == Closed {
-			return c.ClosedSum
+		if c.Record == Closed && isKnown(c.Expected) {
+			return c.Expected
 		}
 	}
 	return b.New
+}
+
+// getPreviousSum returns E. A node that has adopted the record may have missed its predecessor too, so its table
+// counts only if the writer's has no checksum.
+func (b OpenBlock) getPreviousSum() checksum.Sum {
+	writer := b.findWriter()
+	if sum := b.Copies[writer].Expected; isKnown(sum) {
+		return sum
+	}
+	return b.Copies[len(b.Copies)-1-writer].Expected
 }
 
 func (b OpenBlock) findCopy(sum checksum.Sum) int {

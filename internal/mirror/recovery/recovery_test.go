@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,26 +53,40 @@ func TestDecideOpenBlock(t *testing.T) {
 			OpenDecision{ChooseNew, 1, next},
 		},
 		"a close entry replaces N": {
-			[]OpenCopy{{Content: next}, {Content: torn, Record: Closed, ClosedSum: torn}},
+			[]OpenCopy{{Content: next}, {Content: torn, Record: Closed, Expected: torn}},
 			OpenDecision{ChooseNew, 1, torn},
 		},
 		"neither has the write": {
 			[]OpenCopy{unreadable, {Content: previous}}, OpenDecision{ChoosePrevious, 1, previous},
+		},
+		"the primary has lost E": {
+			[]OpenCopy{{Content: damaged, Expected: checksum.Lost}, {Content: previous, Record: Adopted}},
+			OpenDecision{ChoosePrevious, 1, previous},
+		},
+		"only the writer knows E": {
+			[]OpenCopy{{Content: damaged, Expected: damaged, Record: Adopted}, {Content: previous}},
+			OpenDecision{ChoosePrevious, 1, previous},
 		},
 		"unreadable": {[]OpenCopy{{Content: torn}, unreadable}, OpenDecision{LeaveOpen, NoSource, 0}},
 		"both torn":  {[]OpenCopy{{Content: torn}, {Content: damaged}}, OpenDecision{AcceptTorn, 0, torn}},
 		"the primary has adopted the record": {
 			[]OpenCopy{{Content: damaged, Record: Adopted}, {Content: torn}}, OpenDecision{AcceptTorn, 1, torn},
 		},
+		"E equals N, so the write cannot have torn it": {
+			[]OpenCopy{{Content: damaged, Expected: next}}, OpenDecision{MarkBad, NoSource, next},
+		},
 		"bad before the write": {
 			[]OpenCopy{{Content: torn}, {Content: torn, IsBad: true}}, OpenDecision{MarkBad, NoSource, next},
 		},
 		"closed, and only the previous content is left": {
-			[]OpenCopy{{Content: previous}, {Content: previous, Record: Closed, ClosedSum: next}},
+			[]OpenCopy{{Content: previous}, {Content: previous, Record: Closed, Expected: next}},
 			OpenDecision{MarkBad, NoSource, next},
 		},
 	} {
-		require.Equal(t, test.expected, DecideOpenBlock(OpenBlock{previous, next, test.copies}), name)
+		for index := range test.copies {
+			test.copies[index].Expected = cmp.Or(test.copies[index].Expected, previous)
+		}
+		require.Equal(t, test.expected, DecideOpenBlock(OpenBlock{next, test.copies}), name)
 	}
 }
 

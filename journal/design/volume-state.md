@@ -1,0 +1,36 @@
+# A replica's stored state
+
+## Problem
+
+A checkpoint of the node's log must store each volume's header, its dirty, bad and changed sets, and the checksums of the retired records.
+Format 4 replaced a state file atomically, which needs free space and an inode, so it kept a reserve and a spare inode, and still had open bugs on a full disk.
+The plan was metadata of a fixed size, overwritten in place. With one log for all volumes, checkpoints also come far more often: a ring that holds payloads wraps in seconds.
+
+## Options
+
+The first three are calculated for 20,000 uniform writes/s on 40 volumes of 100 GB, and a checkpoint every 2 s. Only the last was built.
+
+| Option | Bytes for each write, in both files |
+|---|---|
+| Write the table's pages in place | About 8,000: 40,000 writes meet a million pages |
+| Write bitmaps in place, 4 KiB at a time | About 4,700 for the dirty set alone, which has 32,000 blocks |
+| Write the whole summary, as format 4 does | 3,200, with 64 MiB of runs |
+| A base, and deltas that are appended to it | 95, measured by `TestStoreWritesOnlyChanges` on 15 TiB, with the dirty set and the bases |
+
+So `volumestate` owns the checksum table too, and one commit covers the header, the sets and the table's changes. That atomicity also spares the replica any ordering between files.
+
+- **Two areas.** A base goes to the area that the current chain does not use, and a delta to unused blocks. No write touches a block that the last commit needs, so both files are written at once.
+  The areas alternate in stripes of 64 KiB, so growth only extends the file.
+- **Sectors.** Each has a checksum, the commit's generation and the hash of its content, which is seeded by the previous commit's. A reader takes each sector from either file.
+  A generation alone would not do: after a crash it can be assigned again, which is how an earlier attempt at [K12](../bugs/K12-torn-checksum-page.md) rebuilt an abandoned page.
+- **Repair is a new base.** The first plan copied single blocks between the files. A base from memory needs no code of its own, and never overwrites the only copy.
+- **The sets are compared, not tracked.** A commit clones them, which shares their memory, and subtracts the previous clone outside the loop. So the write path uses plain sets.
+- **The table records its updates,** 12 bytes each, and names the segments that changed otherwise. Without the latter, a start would load runs that were written back long ago, and begin congested.
+
+## Space
+
+A thick volume's files take 0.25% of its size: 0.2% for the table, and the rest for two areas in two files. Each area holds the largest base: one bit for each block in two sets,
+four backup sets, and 1,024 runs for each segment. The table writes back above that number, which costs at most 256 bytes for each run.
+
+The plan allocated all but the table's pages with a sparse volume too. That is 2.4 GB for an empty 4 TB volume, so the state's share of a segment is now allocated with that segment's pages, before the first write to it.
+Such a volume starts with under 8 MiB. Sets that are irregular in segments that were never written can exceed the reservation. The files then grow like any other.

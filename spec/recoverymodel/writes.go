@@ -1,0 +1,133 @@
+package recoverymodel
+
+import "twindisk/internal/mirror/recovery"
+
+func (m *model) emitSubmissions(s *state) {
+	// The values include the initial content. Unused values are symmetric, so only the first one is tried.
+	for _, value := range []content{1, 2, 4}[:min(3, 2+s.history.writeCount)] {
+		if next := *s; s.history.writeCount < m.WriteCount {
+			next.history.writeCount++
+			next.startWrite(value)
+			m.emit(next, "submit(%d)", value)
+		}
+	}
+}
+
+func (s *state) startWrite(value content) {
+	s.operation, s.current = writing, record{position: s.getNextPosition(), sum: value}
+	s.guest = guest{allowed: s.guest.allowed | value, allowedSinceFlush: s.guest.allowedSinceFlush | value}
+}
+
+// appendRecord ends the block's earlier record, whose checksum becomes E.
+func (m *model) appendRecord(n *node, next record) {
+	isRepeat := n.record.sum == next.sum && m.hasRule(RepeatKeepsPrevious)
+	if n.record.isOpen() && !isRepeat && m.hasRule(NewestRecord) {
+		n.table = n.record.sum
+	}
+	n.record, n.payload, n.position = next, 0, next.position
+	n.logPosition++
+}
+
+// appendWrite appends the current write's record on node i. The secondary may not yet know that its earlier one is closed.
+func (m *model) appendWrite(s *state, i int, state recovery.RecordState) {
+	n, primary := &s.nodes[i], s.getPrimary()
+	if n == primary && s.isClosable(n) {
+		m.closeRecord(n, s.isMirrored)
+	}
+	if s.history.hasRestored && n.hasStorageFault && n.isListed && !n.hasContent(s.getExpected(n)) {
+		s.history.hasWriteOverMismatch = true
+	}
+	m.appendRecord(n, record{s.current.position, s.current.sum, state})
+	n.stage = writingImage
+	if state == recovery.ClosedWithPayload {
+		n.payload, n.pendingPayload, n.table, n.isBad = s.current.sum, s.current.sum, s.current.sum, false
+		n.stage = imageWritten
+	}
+}
+
+// closeRecord appends a close entry. For a record with a payload, that only says whether the peer has it.
+func (m *model) closeRecord(n *node, isMirrored bool) {
+	if isMirrored && m.hasRule(ClosePosition) {
+		n.peerPosition = max(n.peerPosition, n.record.position)
+	}
+	n.record, n.table, n.isBad, n.isDirty = record{}, n.record.sum, false, n.isDirty || !isMirrored
+	n.logPosition++
+}
+
+func (m *model) emitWriteSteps(s *state) {
+	isMirrored := s.isReplicating(s.getPeer())
+	isDone := s.getPrimary().stage == imageWritten && (!isMirrored || s.getPeer().stage == imageWritten)
+	for i := range s.nodes {
+		switch next, n := *s, &s.nodes[i]; {
+		case !s.isReplicating(n):
+		case n.stage == beforeRecord:
+			m.emitRecords(s, i)
+		case n.stage == writingImage:
+			next.nodes[i].writeImage(s.current.sum)
+			next.nodes[i].stage = imageWritten
+			m.emit(next, "write(%d)", i)
+		case n.record.exists() && (isDone || !m.hasRule(CloseAfterBoth)):
+			m.emitClose(s, i, isMirrored)
+		}
+	}
+	if next := *s; isDone && (!s.isAlone() || !s.getPrimary().record.isOpen()) {
+		next.guest.allowed, next.guest.pinned = s.current.sum, s.current.sum
+		next.guest.isAcknowledged, next.guest.isSealed = true, s.isAlone()
+		next.closablePosition, next.isMirrored = s.current.position, isMirrored
+		next.endOperation()
+		m.emit(next, "acknowledge")
+	}
+}
+
+// emitRecords lets node i choose its write path.
+func (m *model) emitRecords(s *state, i int) {
+	if next := *s; s.nodes[i].pendingPayload == 0 {
+		m.appendWrite(&next, i, recovery.Logged)
+		m.emit(next, "record(%d)", i)
+	}
+	if next := *s; !s.isAlone() {
+		m.appendWrite(&next, i, recovery.ClosedWithPayload)
+		m.emit(next, "payload(%d)", i)
+	}
+}
+
+// emitClose closes node i's record. A checkpoint or a page of the table may become durable before the close entry.
+func (m *model) emitClose(s *state, i int, isMirrored bool) {
+	next := *s
+	next.nodes[i].table = s.nodes[i].record.sum
+	m.emit(next, "store-table(%d)", i)
+	m.closeRecord(&next.nodes[i], isMirrored)
+	m.emit(next, "close(%d)", i)
+}
+
+// emitFlush includes the publication that a sole node's flush waits for.
+func (m *model) emitFlush(s *state) {
+	if !s.guest.isAcknowledged || s.hasListedNode(func(n *node) bool { return n.record.isOpen() }) {
+		return
+	}
+	next := *s
+	next.guest.allowedSinceFlush, next.guest.isSealed = s.guest.allowed, true
+	if s.isAlone() && (s.resync != compared || m.hasRule(NoFlushException)) {
+		next.getPrimary().witnessPosition = s.getPrimary().logPosition
+	}
+	m.emit(next, "flush")
+}
+
+func (m *model) emitBackgroundSteps(s *state) {
+	for i := range s.nodes {
+		n := &s.nodes[i]
+		if !s.isReplicating(n) {
+			continue
+		}
+		if s.isClosable(n) {
+			m.emitClose(s, i, s.isMirrored)
+		}
+		if next := *s; n.pendingPayload != 0 {
+			next.nodes[i].writeImage(n.pendingPayload)
+			m.emit(next, "write-back(%d)", i)
+		} else if n.payload != 0 && !n.record.exists() {
+			next.nodes[i].payload = 0
+			m.emit(next, "retire(%d)", i)
+		}
+	}
+}
