@@ -16,7 +16,7 @@ cd "$(dirname "$0")"
 
 install -D -t "$root/usr/bin" "$binary_directory"/{twindisk,twindisk-guest}
 install -D -t "$root/usr/lib/twindisk/hooks" hooks/{qemu-vms,libvirt-domains}
-install -D -m 644 -t "$root/lib/systemd/system" systemd/*.service
+install -D -m 644 -t "$root/lib/systemd/system" systemd/*.{service,socket}
 install -D -m 644 systemd/sysusers.conf "$root/usr/lib/sysusers.d/twindisk.conf"
 install -D -m 644 systemd/tmpfiles.conf "$root/usr/lib/tmpfiles.d/twindisk.conf"
 install -D -m 644 -t "$root/usr/share/twindisk" monitoring/{alerts.yml,dashboard.json} hooks/example.args

@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newRejoinCommand(),
 		newNodeCommand(),
 		newFDStoreCommand(),
+		newHookServiceCommand(),
 		newDemoCommand(),
 		newGuestCommand(),
 		newInitCommand(),

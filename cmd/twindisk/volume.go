@@ -213,12 +213,12 @@ func newVolumeXMLCommand() *cobra.Command {
 
 // formatDiskElement uses the qualified name, so that the definition never attaches a later volume of the same name.
 func formatDiskElement(settings *config.Node, volume admin.Volume, target string, usesNBD bool) (string, error) {
-	if usesNBD {
-		return libvirt.FormatNBDDisk(settings.NBDSocketPath(), volume.QualifiedName, target)
-	}
 	path := settings.VhostSocketPath(volume.QualifiedName)
 	if err := config.CheckSocketPath(path); err != nil {
 		return "", err
+	}
+	if usesNBD {
+		return libvirt.FormatNBDDisk(settings.NBDVolumeSocketPath(volume.QualifiedName), volume.QualifiedName, target)
 	}
 	return libvirt.FormatDisk(path, target)
 }

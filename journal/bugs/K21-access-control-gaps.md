@@ -14,8 +14,12 @@
 
 **Fixed.** After 4,096 deletions, every new name counts as reused: `TestEveryNameCountsAsReusedOnceTombstonesAreDropped`.
 
+**Fixed on the host.** A user other than root and the node's own reaches only the volumes of that user's VMs, on every socket. Each VM of `qemu-vms` has its own user, and the hooks run in a service of their own.
+[The design](../design/access-control.md) has the rule, and its limit: libvirt's domains without a `<seclabel>` share one user.
+Tests: `TestUserReachesOnlyTheVolumesOfItsVM`, `TestVolumeSocketOffersOnlyItsVolume`, `TestVMOfQEMUHookReachesOnlyItsOwnVolumes`, `TestServiceRefusesForeignVariables` and `TestOnlyTheHookServiceIsPrivileged`.
+
 **Left.** A stopped pair never learns of its removal. To an emptied witness it looks exactly like a pair that must register again, so only a list outside the witness can tell them apart.
-No fix was tried for `qemu-vms` and the group `libvirt`, which need a privileged launcher, nor for the keys, the external etcd and the relay.
+No fix was tried for the keys, the external etcd and the relay.
 Deleting a volume removes its ranges from both quarantines, also from shared archives: `TestDeletionRemovesVolumeFromQuarantine`. Files of volumes that were deleted earlier stay.
 That first applied to named images too, which `volume delete` keeps, and so broke promise V11: moving a volume to another pair lost its saved bytes. They now stay if either node's image is named, until a later volume of that name is deleted with its own images: `TestDeletionLeavesQuarantineOfNamedImage`.
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/daemon/config"
 )
 
 // verifyWithOrder returns what systemd says about the units, if it must also start the unit first before the unit second.
@@ -20,7 +22,7 @@ func verifyWithOrder(t *testing.T, first, second string) string {
 		units[name] = "[Service]\nExecStart=/bin/true\n"
 	}
 	units["virt-guest-shutdown.target"] = "[Unit]\n"
-	for _, name := range []string{"twindisk.service", "twindisk-vms.service"} {
+	for _, name := range []string{"twindisk.service", "twindisk-vms.service", "twindisk-hooks.service", "twindisk-hooks.socket"} {
 		content, err := os.ReadFile(name)
 		require.NoError(t, err)
 		units[name] = strings.ReplaceAll(string(content), "/usr/bin/twindisk", "/bin/true")
@@ -38,6 +40,7 @@ func TestVMsStopBeforeLibvirtAndTheNode(t *testing.T) {
 	for _, order := range [][2]string{
 		{"twindisk.service", "libvirt-guests.service"}, {"twindisk.service", "libvirtd.service"}, {"twindisk.service", "virtqemud.service"},
 		{"twindisk.service", "twindisk-vms.service"}, {"libvirtd.service", "twindisk-vms.service"},
+		{"twindisk-hooks.service", "twindisk.service"}, {"twindisk-hooks.service", "twindisk-vms.service"},
 	} {
 		require.NotContains(t, verifyWithOrder(t, order[0], order[1]), "twindisk", order)
 		require.Contains(t, verifyWithOrder(t, order[1], order[0]), "ordering cycle", order)
@@ -52,17 +55,30 @@ func TestVMsStopBeforePolkitAndTheirScopes(t *testing.T) {
 	}
 }
 
-func TestHooksMaySignalQEMU(t *testing.T) {
-	for _, name := range []string{"twindisk.service", "twindisk-vms.service"} {
-		content, err := os.ReadFile(name)
-		require.NoError(t, err)
-		require.Contains(t, string(content), "\nAmbientCapabilities=CAP_KILL\n", name)
+func readUnit(t *testing.T, name string) string {
+	content, err := os.ReadFile(name)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestOnlyTheHookServiceIsPrivileged(t *testing.T) {
+	for _, name := range []string{"twindisk.service", "twindisk-vms.service", "twindisk-witness.service"} {
+		for _, setting := range []string{"User=twindisk", "NoNewPrivileges=yes", "ProtectSystem=full"} {
+			require.Contains(t, readUnit(t, name), "\n"+setting+"\n", name)
+		}
+		require.NotContains(t, readUnit(t, name), "AmbientCapabilities", name)
 	}
+	require.NotRegexp(t, "\n(User|CapabilityBoundingSet)=", readUnit(t, "twindisk-hooks.service"), "hooks signal QEMU")
+}
+
+func TestOnlyTheNodeReachesTheHookService(t *testing.T) {
+	expected := "\nListenStream=" + config.NewDefaultNode().HookSocketPath() + "\nSocketUser=twindisk\nSocketMode=0600\n"
+	require.Contains(t, readUnit(t, "twindisk-hooks.socket"), expected)
 }
 
 // QEMU needs the privileged qemu-bridge-helper to join a bridge.
 func TestHooksMayRunPrivilegedHelpers(t *testing.T) {
-	output, err := exec.Command("systemd-analyze", "security", "--offline=true", "--json=short", "./twindisk.service").Output()
+	output, err := exec.Command("systemd-analyze", "security", "--offline=true", "--json=short", "./twindisk-hooks.service").Output()
 	require.NoError(t, err)
 	var settings []struct {
 		Name  string
@@ -87,7 +103,5 @@ func TestHooksMayRunPrivilegedHelpers(t *testing.T) {
 
 // The daemon maps the memory of all guests, so without this the kernel would kill it first.
 func TestNodeIsSparedByOOMKiller(t *testing.T) {
-	content, err := os.ReadFile("twindisk.service")
-	require.NoError(t, err)
-	require.Contains(t, string(content), "\nOOMScoreAdjust=-1000\n")
+	require.Contains(t, readUnit(t, "twindisk.service"), "\nOOMScoreAdjust=-1000\n")
 }

@@ -26,6 +26,8 @@ import (
 // maxOutputBytes bounds the end of a hook's output that is quoted.
 const maxOutputBytes = 1024
 
+const plannedVariable = "TWINDISK_PLANNED=1"
+
 // invocation is one run of a hook.
 type invocation struct {
 	event       string
@@ -86,7 +88,7 @@ func formatVMProcesses(cfg *config.Node) []string {
 func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
 	hook := invocation{event: demoteEvent, arguments: cfg.OnDemote, environment: []string{formatTerm(term)}}
 	if isPlanned {
-		hook.environment = append(hook.environment, "TWINDISK_PLANNED=1")
+		hook.environment = append(hook.environment, plannedVariable)
 		hook.diesWithParent = true // At its timeout it would force off the VMs that the next daemon has started again.
 	}
 	return hook
@@ -121,10 +123,18 @@ func checkProgram(key string, arguments []string) error {
 	return nil
 }
 
-// runProcess runs the hook in its own process group, which it kills when ctx ends
-// or hook_timeout passes. Processes that a finished hook left running stay.
-// It returns the end of a successful hook's output.
+// runProcess runs the hook, in the hook service if there is one, and returns the end of its output if it succeeds.
 func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
+	hook.environment = slices.Concat(formatVMProcesses(cfg), hook.environment)
+	if cfg.HasHookService() {
+		return runInService(ctx, cfg, hook)
+	}
+	return runChild(ctx, cfg, hook)
+}
+
+// runChild runs the hook in its own process group, which it kills when ctx ends
+// or hook_timeout passes. Processes that a finished hook left running stay.
+func runChild(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
 	// With a pipe, a VM that inherited the output would get SIGPIPE after the node exits.
 	fd, err := unix.MemfdCreate("twindisk-hook-output", unix.MFD_CLOEXEC)
 	if err != nil {
@@ -147,7 +157,6 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 			"TWINDISK_VHOST_DIRECTORY=" + cfg.VhostDirectory(),
 			"TWINDISK_NBD_SOCKET=" + cfg.NBDSocketPath(),
 		},
-		formatVMProcesses(cfg),
 		hook.environment)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
 	if hook.result != nil {

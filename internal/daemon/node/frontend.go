@@ -30,7 +30,7 @@ import (
 // detachGrace lets a client that has just disconnected finish its requests before its volume counts as attached.
 const detachGrace = 500 * time.Millisecond
 
-// listenRetryInterval separates the attempts to create a volume's vhost-user sockets.
+// listenRetryInterval separates the attempts to create a volume's sockets.
 const listenRetryInterval = time.Second
 
 // historyFlushTimeout bounds how long a stopping node keeps serving in order to store its client history.
@@ -70,8 +70,13 @@ func openFrontend(settings *config.Node, polling *pollingSelector, files clienth
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
-	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
-	return f, err
+	if f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger); err != nil {
+		return nil, err
+	}
+	if err := shareNBDSockets(settings); err != nil {
+		logger.Warn("cannot give the NBD sockets the group of the vhost-user directory", "error", err)
+	}
+	return f, nil
 }
 
 // ApplyExports implements export.Frontend.
@@ -146,25 +151,22 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	})
 	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
 	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
-	if err := f.listenVhostLocked(server, logger); err != nil {
-		logger.Error("cannot serve a volume over vhost-user, and will retry", "error", err)
+	if err := f.createSocketsLocked(server, logger); err != nil {
+		logger.Error("cannot create the sockets of a volume, and will retry", "error", err)
 	}
 	return server
 }
 
-// listenVhostLocked repeats a failed attempt in the background, for as long as server is exported.
-func (f *frontend) listenVhostLocked(server *volumeServer, logger *slog.Logger) error {
+// createSocketsLocked repeats a failed attempt in the background, for as long as server is exported.
+func (f *frontend) createSocketsLocked(server *volumeServer, logger *slog.Logger) error {
 	name := server.volume.Name
-	err := server.listenVhost(f.config, f.connections, logger, func() error {
-		_, err := f.findServer(name, false)
-		return err
-	})
+	err := server.createSockets(f, logger)
 	if err != nil {
 		time.AfterFunc(listenRetryInterval, func() {
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
-			if f.servers[name] == server && !f.isSuspended && f.listenVhostLocked(server, logger) == nil {
-				logger.Info("the volume is now served over vhost-user")
+			if f.servers[name] == server && !f.isSuspended && f.createSocketsLocked(server, logger) == nil {
+				logger.Info("created the sockets of the volume")
 			}
 		})
 	}
@@ -224,15 +226,16 @@ func (f *frontend) loadRegistry(name string) *attachment.Registry {
 }
 
 // ListNames implements nbd.Exports.
-func (f *frontend) ListNames() []string {
+func (f *frontend) ListNames(userID int) []string {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.servers)), f.isImportingLocked)
+	f.mutex.Unlock()
 	for _, listed := range f.snapshots.List() {
 		if listed.State == admin.SnapshotReady {
 			names = append(names, listed.GetExportName())
 		}
 	}
+	names, _ = f.filterAllowedExports(userID, false, names) // Open reports the error.
 	return names
 }
 
@@ -246,6 +249,9 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	client.UsesQualifiedName, client.IsRestored = isQualified, request.IsRestored
 	if request.HasAllocationContext && !isImporter {
 		client.AssumeHypervisor()
+	}
+	if err := f.checkAccess(request.UserID, client.IsHypervisor, request.Name); err != nil {
+		return nbd.Export{}, err
 	}
 	server, err := f.findServer(name, isImporter && !client.IsVM())
 	if err != nil {
@@ -340,9 +346,12 @@ func (f *frontend) fillStatus(status *admin.Status) {
 
 // suspend precedes a shutdown. VMs keep their unfinished requests for the next process.
 func (f *frontend) suspend() {
-	f.nbd.Suspend()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	for _, server := range f.servers {
+		server.closeNBDSocket()
+	}
+	f.nbd.Suspend()
 	f.isSuspended = true
 	for _, server := range f.servers {
 		if server.vhost != nil {

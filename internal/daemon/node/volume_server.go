@@ -13,7 +13,6 @@ import (
 	"twindisk/internal/daemon/metrics"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/drain"
-	"twindisk/internal/serve/fdstore"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/throttle"
 	"twindisk/internal/serve/vhostuser"
@@ -34,6 +33,8 @@ type volumeServer struct {
 	removeSnapshots func()
 	// vhost is nil while its sockets cannot be created. It is guarded like volume.
 	vhost *vhostuser.Server
+	// nbdListener is the volume's own NBD socket. It is nil while vhost is, or if its path is too long.
+	nbdListener *nbd.Listener
 }
 
 // wrapDevice puts the volume's limits and statistics in front of backend.
@@ -49,19 +50,36 @@ func (s *volumeServer) setLimits(limits admin.Limits) {
 	s.loop.Post(func() { s.throttle.SetLimits(limits) })
 }
 
-// listenVhost creates the vhost-user sockets. An error of checkReady refuses a VM.
-func (s *volumeServer) listenVhost(settings *config.Node, connections *fdstore.Store, logger *slog.Logger, checkReady func() error) (err error) {
-	path := settings.VhostSocketPath(s.volume.Name)
+// createSockets creates the volume's NBD socket and its vhost-user sockets, or none of them.
+func (s *volumeServer) createSockets(f *frontend, logger *slog.Logger) (err error) {
+	name, qualifiedName := s.volume.Name, s.registry.GetQualifiedName()
+	path := f.config.VhostSocketPath(name)
 	s.registry.ImportFormat1Record(path + ".attachment")
 	options := vhostuser.Options{
-		Path: path, QualifiedPath: settings.VhostSocketPath(s.registry.GetQualifiedName()), Loop: s.loop, Device: s.device, Barrier: &s.barrier,
-		Serial: s.volume.Serial, Registry: s.registry, CheckReady: checkReady, Store: connections, Logger: logger,
+		Path: path, QualifiedPath: f.config.VhostSocketPath(qualifiedName), Loop: s.loop, Device: s.device,
+		Barrier: &s.barrier, Serial: s.volume.Serial, Registry: s.registry, Store: f.connections, Logger: logger,
+		CheckUser: func(userID int) error { return f.checkAccess(userID, true, name) },
+		CheckReady: func() error {
+			_, err := f.findServer(name, false)
+			return err
+		},
 	}
 	if config.CheckSocketPath(options.QualifiedPath) != nil { // A volume of format 1 may have room only for its plain name.
 		options.QualifiedPath = ""
+	} else if s.nbdListener, err = f.nbd.ListenExport(f.config.NBDVolumeSocketPath(qualifiedName), qualifiedName); err != nil {
+		return err
 	}
-	s.vhost, err = vhostuser.Listen(options)
+	if s.vhost, err = vhostuser.Listen(options); err != nil {
+		s.closeNBDSocket()
+		s.nbdListener = nil
+	}
 	return err
+}
+
+func (s *volumeServer) closeNBDSocket() {
+	if s.nbdListener != nil {
+		s.nbdListener.Close()
+	}
 }
 
 func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Export, error) {
@@ -85,6 +103,7 @@ func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Expo
 
 // close ends every connection, and waits for their requests.
 func (s *volumeServer) close() {
+	s.closeNBDSocket()
 	s.registry.CancelSessions()
 	var removal sync.WaitGroup
 	removal.Go(s.removeSnapshots)

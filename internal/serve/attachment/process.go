@@ -120,7 +120,7 @@ func parseVMName(arguments []string) (name string) {
 			name = strings.ReplaceAll(match[1], ",,", ",")
 		}
 	}
-	if len(name) > maxNameLength || strings.Contains(name, "\n") || !utf8.ValidString(name) {
+	if len(name) > maxNameLength || strings.ContainsAny(name, "/\n") || !utf8.ValidString(name) {
 		return ""
 	}
 	return name

@@ -193,6 +193,16 @@ func (r *Registry) IsAttached() bool {
 	return len(r.sessions) > 0 || r.isOwned()
 }
 
+// GetOwnerPID returns the process ID of the VM that has the volume, or 0.
+func (r *Registry) GetOwnerPID() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isOwned() {
+		return 0
+	}
+	return r.record.Owner.PID
+}
+
 // IsPoweredOff reports that a VM has used the volume in this term, and has then stopped without SetExpectsRestart.
 func (r *Registry) IsPoweredOff() bool {
 	r.mutex.Lock()

@@ -129,7 +129,7 @@ func (s *Server) serveRestored(ctx context.Context, handle *client, stored fdsto
 	var export Export
 	pid, userID, err := socket.GetPeerIDs(stored.Socket)
 	if err = errors.Join(err, json.Unmarshal(stored.Data, &negotiated)); err == nil {
-		export, err = s.exports.Open(OpenRequest{Name: negotiated.Name, PID: pid, IsRoot: userID == 0, IsRestored: true, HasAllocationContext: negotiated.HasAllocationContext})
+		export, err = s.exports.Open(OpenRequest{Name: negotiated.Name, PID: pid, UserID: userID, IsRestored: true, HasAllocationContext: negotiated.HasAllocationContext})
 	}
 	if err != nil {
 		s.closeEntry(entry)

@@ -34,8 +34,8 @@ const (
 
 // Exports is the set of volumes that a Server offers. Any goroutine may call it.
 type Exports interface {
-	// ListNames returns the names of the exports.
-	ListNames() []string
+	// ListNames returns the names of the exports that userID may see.
+	ListNames(userID int) []string
 	// Open returns the export that request names. The text of an error is sent to the client.
 	Open(request OpenRequest) (Export, error)
 }
@@ -45,8 +45,8 @@ type OpenRequest struct {
 	Name string
 	// PID identifies the client's process. It is 0 for a process outside this PID namespace.
 	PID int
-	// IsRoot means that the client runs as root.
-	IsRoot bool
+	// UserID is the effective user ID of that process.
+	UserID int
 	// IsQuery means that no transmission follows. Only Size and IsWritable of the Export are then used.
 	IsQuery bool
 	// IsRestored means that an earlier daemon has opened the export for this connection.
@@ -80,10 +80,9 @@ type Export struct {
 
 // Server is a listening NBD server.
 type Server struct {
-	exports       Exports
-	logger        *slog.Logger
-	listener      *net.UnixListener
-	acceptStopped chan struct{}
+	exports  Exports
+	logger   *slog.Logger
+	listener *Listener
 	// warningLog keeps a connection flood from becoming a log flood.
 	warningLog rate.Sometimes
 
@@ -96,23 +95,11 @@ type Server struct {
 
 // Listen serves exports on the Unix socket path, replacing a stale socket file.
 func Listen(path string, exports Exports, logger *slog.Logger) (*Server, error) {
-	listener, err := socket.ListenUnix(path, socketMode)
-	if err != nil {
-		return nil, fmt.Errorf("listen for NBD clients: %w", err)
+	server := &Server{exports: exports, logger: logger, warningLog: rate.Sometimes{First: 10, Interval: time.Second}}
+	var err error
+	if server.listener, err = server.ListenExport(path, ""); err != nil {
+		return nil, err
 	}
-	server := &Server{
-		exports:       exports,
-		logger:        logger,
-		listener:      listener,
-		acceptStopped: make(chan struct{}),
-		warningLog:    rate.Sometimes{First: 10, Interval: time.Second},
-	}
-	go func() {
-		defer close(server.acceptStopped)
-		socket.Serve(listener.AcceptUnix, logger, func(conn *net.UnixConn) {
-			server.startClient(conn, func(ctx context.Context, handle *client) error { return server.serve(ctx, handle, conn) })
-		})
-	}()
 	return server, nil
 }
 
@@ -133,8 +120,7 @@ func (s *Server) disconnectAll() {
 // request. A client that reconnects then repeats those, whereas it would pass an error to its guest. Only Close may follow.
 func (s *Server) Suspend() {
 	s.isSuspended.Store(true)
-	_ = s.listener.Close() // Fails only if already closed.
-	<-s.acceptStopped
+	s.listener.Close()
 	for _, client := range s.clients.list() {
 		client.disconnect()
 	}
@@ -142,8 +128,7 @@ func (s *Server) Suspend() {
 
 // Close removes the socket, closes every connection, and waits for their requests.
 func (s *Server) Close() {
-	_ = s.listener.Close() // Fails only if already closed.
-	<-s.acceptStopped
+	s.listener.Close()
 	s.disconnectAll()
 }
 
@@ -170,7 +155,7 @@ func (s *Server) logFailure(err error) {
 }
 
 // serve returns when the connection has ended, or ctx is cancelled and its requests are finished.
-func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) error {
+func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn, exports exportScope) error {
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(initialSendBufferSize)); err != nil {
 		return err
 	}
@@ -181,9 +166,10 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) 
 	var refusal error
 	stopWatching := func() bool { return false }
 	defer func() { stopWatching() }()
-	session, err := negotiate(conn, s.exports.ListNames, func(request OpenRequest) (Export, error) {
-		request.PID, request.IsRoot = pid, userID == 0
-		export, err := s.exports.Open(request)
+	listNames := func() []string { return exports.listNames(userID) }
+	session, err := negotiate(conn, listNames, func(request OpenRequest) (Export, error) {
+		request.PID, request.UserID = pid, userID
+		export, err := exports.open(request)
 		if err != nil {
 			refusal = fmt.Errorf("export %.70q: %w", request.Name, err)
 		} else if !request.IsQuery {
@@ -194,6 +180,7 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) 
 	if err != nil {
 		return fmt.Errorf("negotiation: %w", cmp.Or(refusal, err))
 	}
+	session.name = exports.resolveName(session.name)
 	return s.transmit(ctx, handle, conn, session, &storeEntry{})
 }
 

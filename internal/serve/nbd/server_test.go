@@ -35,7 +35,7 @@ type fixture struct {
 	isReadOnly atomic.Bool
 }
 
-func (f *fixture) ListNames() []string { return []string{"vm"} }
+func (f *fixture) ListNames(int) []string { return []string{"vm"} }
 
 func (f *fixture) Open(request OpenRequest) (Export, error) {
 	if request.Name != "vm" {

@@ -23,7 +23,7 @@ import (
 
 type singleExport struct{ export nbd.Export }
 
-func (singleExport) ListNames() []string                        { return nil }
+func (singleExport) ListNames(int) []string                     { return nil }
 func (e singleExport) Open(nbd.OpenRequest) (nbd.Export, error) { return e.export, nil }
 
 // attachDisk serves device over protocol, and connects to it.

@@ -56,6 +56,8 @@ type Options struct {
 	Serial string
 	// Registry decides which front end may attach.
 	Registry *attachment.Registry
+	// CheckUser, if not nil, is called first for each new connection, and its error refuses it.
+	CheckUser func(userID int) error
 	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
 	CheckReady func() error
 	// Store, if not nil, keeps the connection of a hypervisor for the next Server of the volume.
@@ -157,17 +159,28 @@ func (s *Server) Close() {
 
 func (s *Server) acceptConnections(ctx context.Context, listener *net.UnixListener, isQualified bool) {
 	socket.Serve(listener.AcceptUnix, s.options.Logger, func(accepted *net.UnixConn) {
-		s.acceptMutex.Lock()
-		defer s.acceptMutex.Unlock()
-		err := awaitPreviousConnection(s.latest)
-		if err == nil {
-			s.latest, err = s.startConnection(ctx, incoming{socket: accepted, isQualified: isQualified})
-		}
-		if err != nil {
+		if err := s.admitConnection(ctx, incoming{socket: accepted, isQualified: isQualified}); err != nil {
 			s.logWarning("refused a vhost-user front end", err)
 			_ = accepted.Close()
 		}
 	})
+}
+
+// admitConnection checks the user first, so that a refused one can neither delay nor replace the volume's VM.
+func (s *Server) admitConnection(ctx context.Context, source incoming) error {
+	_, userID, err := socket.GetPeerIDs(source.socket)
+	if err == nil && s.options.CheckUser != nil {
+		err = s.options.CheckUser(userID)
+	}
+	if err != nil {
+		return err
+	}
+	s.acceptMutex.Lock()
+	defer s.acceptMutex.Unlock()
+	if err = awaitPreviousConnection(s.latest); err == nil {
+		s.latest, err = s.startConnection(ctx, source)
+	}
+	return err
 }
 
 // awaitPreviousConnection fails if previous is in use. If previous is ending, it

@@ -1,0 +1,55 @@
+package hooks_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/serve/access"
+	"twindisk/internal/tools/libvirt"
+)
+
+// checkUsers runs the event check as the hook service does, and returns what the node then knows.
+func (h host) checkUsers() access.Policy {
+	h.run("TWINDISK_EVENT=check", "TWINDISK_HOOK_DIRECTORY="+h.directory+"/service", "bash", "hook", ".", "qemu:///session")
+	policy, err := access.LoadPolicy(filepath.Join(h.directory, "service/users"))
+	require.NoError(h.t, err)
+	return policy
+}
+
+func TestQEMUHookListsTheVolumesOfEachUser(t *testing.T) {
+	const webID = 1961814831 // The ID of a name must never change, since it owns the VM's files.
+	h := newHost(t, "qemu-vms")
+	h.writeFile("web.args", strings.Join([]string{
+		"\ufeffqemu-system-x86_64", "# socket,path=@VHOST_DIRECTORY@/comment.sock",
+		"socket,id=a,path=@VHOST_DIRECTORY@/plain.sock,@RECONNECT@", "socket,id=b,path=" + h.directory + "/vhost/literal+1f2e3d4c.sock",
+		"file=nbd+unix:///uri@monday?socket=@NBD_SOCKET@", "file=nbd:unix:@NBD_SOCKET@:exportname=short",
+		"nbd,server.path=@NBD_SOCKET@.d/own+1f2e3d4c,server.type=unix", `{"export": "json", "server": {"path": "@NBD_SOCKET@"}}`,
+		"nbd,export=foreign,server.path=/srv/other.sock",
+	}, "\r\n"))
+	expected := []string{"plain", "literal+1f2e3d4c", "uri@monday", "short", "own+1f2e3d4c", "json"}
+	require.Equal(t, access.Policy{webID: expected}, h.checkUsers())
+	h.run("rm", "web.args")
+	require.Equal(t, access.Policy{webID: {}}, h.checkUsers())
+}
+
+func TestLibvirtHookListsTheVolumesOfEachUser(t *testing.T) {
+	h, _ := newLibvirtHost(t)
+	vhostDisk, err := libvirt.FormatDisk(h.directory+"/vhost/vm00.sock", "vda")
+	require.NoError(t, err)
+	nbdDisk, err := libvirt.FormatNBDDisk(h.directory+"/nbd.sock.d/vm01+1f2e3d4c", "vm01+1f2e3d4c", "vda")
+	require.NoError(t, err)
+	defineDomain := func(name, disk, labelType, label string) {
+		element := `<seclabel type="` + labelType + `" model="dac"><label>` + label + `</label></seclabel></domain>`
+		h.writeFile(name+".xml", strings.Replace(formatDomain(name, disk), "</domain>", element, 1))
+	}
+	defineDomain("web", vhostDisk, "static", "+61236:+61235")
+	defineDomain("mail", nbdDisk, "static", "+61236:+61235")
+	defineDomain("named", nbdDisk, "static", "daemon:daemon")
+	defineDomain("dumped", vhostDisk, "dynamic", "+61237:+61235")
+	require.Equal(t, access.Policy{61236: {"vm01+1f2e3d4c", "vm00"}, 1: {"vm01+1f2e3d4c"}}, h.checkUsers())
+	h.run("rm", "named.xml", "mail.xml")
+	require.Equal(t, access.Policy{61236: {"vm00"}, 1: {}}, h.checkUsers())
+}
