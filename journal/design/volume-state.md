@@ -29,7 +29,7 @@ So `volumestate` owns the checksum table too, and one commit covers the header, 
 
 ## Space
 
-A thick volume's files take 0.25% of its size: 0.2% for the table, and the rest for two areas in two files. Each area holds the largest base: one bit for each block in two sets,
+A thick volume's files take 0.26% of its size: 0.2% for the table, and the rest for two areas in two files. Each area holds the largest base: one bit for each block in two sets,
 four backup sets, and 1,024 runs for each segment. The table writes back above that number, which costs at most 256 bytes for each run.
 
 The plan allocated all but the table's pages with a sparse volume too. That is 2.4 GB for an empty 4 TB volume, so the state's share of a segment is now allocated with that segment's pages, before the first write to it.

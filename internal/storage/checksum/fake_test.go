@@ -99,6 +99,9 @@ func (f *fakeFile) transferPages(op *store.Op) {
 			clear(data[copy(data, f.pages[offset]):])
 		} else if op.Kind == store.Write && !isSkipped && random.IntN(100) >= f.lostWritePercent {
 			f.pages[offset] = bytes.Clone(data)
+			if op.IsDurable && op.Err == nil {
+				f.synced[offset] = f.pages[offset]
+			}
 		}
 		offset += pageSize
 	}

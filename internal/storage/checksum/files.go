@@ -70,16 +70,16 @@ func joinCallbacks(callCount int, done func()) func() {
 }
 
 // storeSpan is writeSpan after SyncUpdates.
-func (t *Table) storeSpan(fileIndexes []int, span pageSpan, buffer []byte, done func(durableCount int, err error)) {
+func (t *Table) storeSpan(fileIndexes []int, m *merge, done func(durableCount int, err error)) {
 	if t.SyncUpdates == nil || len(fileIndexes) == 0 {
-		t.writeSpan(fileIndexes, span, buffer, done)
+		t.writeSpan(fileIndexes, m.span, m.output.buffer, m.intents, done)
 		return
 	}
 	t.SyncUpdates(func(err error) {
 		if err != nil {
 			done(0, fmt.Errorf("sync the blocks of a checksum page: %w", err))
 		} else {
-			t.writeSpan(fileIndexes, span, buffer, done)
+			t.writeSpan(fileIndexes, m.span, m.output.buffer, m.intents, done)
 		}
 	})
 }
@@ -87,14 +87,14 @@ func (t *Table) storeSpan(fileIndexes []int, span pageSpan, buffer []byte, done 
 // writeSpan writes and syncs span in the files with the indexes fileIndexes, one
 // after the other, so that a power loss can tear only one copy of a page. It passes
 // to done the errors, and the number of files that hold the pages durably.
-func (t *Table) writeSpan(fileIndexes []int, span pageSpan, buffer []byte, done func(durableCount int, err error)) {
+func (t *Table) writeSpan(fileIndexes []int, span pageSpan, buffer []byte, intents [fileCount]page, done func(durableCount int, err error)) {
 	if len(fileIndexes) == 0 {
 		done(0, nil)
 		return
 	}
 	file := t.files[fileIndexes[0]]
 	writeOthers := func(err error) {
-		t.writeSpan(fileIndexes[1:], span, buffer, func(durableCount int, otherErr error) {
+		t.writeSpan(fileIndexes[1:], span, buffer, intents, func(durableCount int, otherErr error) {
 			if err == nil {
 				done(durableCount+1, otherErr)
 			} else {
@@ -102,12 +102,14 @@ func (t *Table) writeSpan(fileIndexes []int, span pageSpan, buffer []byte, done 
 			}
 		})
 	}
-	submitTransfer(file, store.Write, span, buffer, func(err error) {
-		if err != nil {
-			writeOthers(err)
-		} else {
-			submitSync(file, writeOthers)
-		}
+	t.writeIntent(fileIndexes[0], intents[fileIndexes[0]], func() {
+		submitTransfer(file, store.Write, span, buffer, func(err error) {
+			if err != nil {
+				writeOthers(err)
+			} else {
+				submitSync(file, writeOthers)
+			}
+		})
 	})
 }
 

@@ -25,7 +25,8 @@ type merge struct {
 	states [pagesPerSegment]pageState
 
 	// output holds the next version of the pages.
-	output pageCopies
+	output  pageCopies
+	intents [fileCount]page
 	mergeResult
 }
 
@@ -46,7 +47,7 @@ type mergeResult struct {
 }
 
 func newMerge() *merge {
-	m := &merge{}
+	m := &merge{intents: [fileCount]page{allocatePages(1), allocatePages(1)}}
 	for _, copies := range []*pageCopies{&m.copies[0], &m.copies[1], &m.output} {
 		copies.buffer = allocatePages(pagesPerSegment)
 	}
@@ -89,6 +90,7 @@ func (m *merge) mergePages() {
 			m.mergePage(index, hasCopy[index], m.runs[low:high])
 		}
 	}
+	m.buildIntents()
 }
 
 // loadPage copies the preferred copy of a page to output, or zeros if there is none. It

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 )
 
@@ -62,6 +63,9 @@ func (m *model) openTable() {
 		require.NoError(m.t, m.table.ApplyChanges(changes))
 	}
 	m.table.RecordChanges()
+	m.table.SetBlockCount(modelBlockCount)
+	task.NewScheduler(m.host).Go(m.table.RepairTornPages)
+	m.host.runUntilIdle()
 	if m.host.random.IntN(2) == 0 {
 		m.table.LimitSummary(1)
 	}
@@ -238,6 +242,16 @@ func TestTableMatchesModel(t *testing.T) {
 	scenarios := map[string]func(m *model){
 		"no faults": func(m *model) { m.runOperations(func() {}) },
 		"crashes":   func(m *model) { m.runOperations(m.crashAndRecover) },
+		"a torn file, and a lost one": func(m *model) {
+			m.runOperations(func() {
+				m.host.crash(true)
+				lost := m.host.files[m.host.random.IntN(fileCount)]
+				lost.pages, lost.synced = map[int64][]byte{}, map[int64][]byte{}
+				m.recoverTable()
+				m.table.Scrub(0, modelBlockCount, func(err error) { require.NoError(m.t, err) })
+				m.host.runUntilIdle()
+			})
+		},
 		"one failing and damaged file": func(m *model) {
 			file := m.host.files[m.host.random.IntN(fileCount)]
 			file.errorPercent, file.lostWritePercent = 30, 10

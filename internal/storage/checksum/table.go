@@ -30,6 +30,8 @@ type Table struct {
 	files    [fileCount]store.File
 	executor eventloop.Executor
 	cache    *Cache
+	// intentOffset is 0 if write-backs store no intents.
+	intentOffset int64
 	// tableID is in every page. cacheID distinguishes the tables within cache.
 	tableID uint64
 	cacheID uint32

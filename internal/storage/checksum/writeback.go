@@ -235,7 +235,7 @@ func (w *writeBack) writePages() {
 	w.hasCopies = true
 	w.serveWaiters()
 	w.copyFromMirror(m.span.first, func() {
-		table.storeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
+		table.storeSpan(m.listFilesToWrite(), m, func(durableCount int, err error) {
 			w.finishWriteBack(durableCount > 0 || !m.hasNewVersion, err)
 		})
 	})
@@ -252,7 +252,7 @@ func (w *writeBack) copyFromMirror(first int, done func()) {
 	}
 	span := pageSpan{m.span.segmentIndex, first + offset, first + offset + 1}
 	// After an error the write-back goes on, as it does when a whole file fails. It writes this page again.
-	w.table.writeSpan([]int{0}, span, m.copies[1].buffer, func(int, error) { w.copyFromMirror(span.end, done) })
+	w.table.writeSpan([]int{0}, span, m.copies[1].buffer, [fileCount]page{}, func(int, error) { w.copyFromMirror(span.end, done) })
 }
 
 // finishWriteBack applies the merge if isDurable. Otherwise the states still name the

@@ -72,6 +72,7 @@ func (s *State) allocateSegments(t *task.Task, blockCount int64, segments ranges
 	}
 	s.blockCount = blockCount
 	s.allocated.AddSet(&missing)
+	s.Table.SetBlockCount(blockCount)
 	s.Table.LimitSummary(s.allocated.Count())
 	return nil
 }
@@ -81,6 +82,12 @@ func (s *State) reserveSpace(t *task.Task, blockCount, segmentCount int64, segme
 		if err := s.tableFiles.allocate(t, run.First*checksum.SegmentSize, run.Count*checksum.SegmentSize); err != nil {
 			return err
 		}
+	}
+	if blockCount != s.reservedBlockCount {
+		if err := s.tableFiles.allocate(t, checksum.GetIntentOffset(blockCount), block.Size); err != nil {
+			return err
+		}
+		s.reservedBlockCount = blockCount
 	}
 	return s.chain.reserve(t, getMaxBaseSize(blockCount, segmentCount))
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -428,13 +427,42 @@ func TestStoreWritesOnlyChanges(t *testing.T) {
 func TestSparseVolumeStartsSmall(t *testing.T) {
 	f := newFixture(t, 1)
 	require.NoError(t, f.create(Initial{BlockCount: 4 << 40 / block.Size, IsSparse: true}))
-	var size int64
-	for _, path := range f.host.Disk.ListPaths() {
-		if strings.HasPrefix(path, testPath) {
-			size += f.host.Disk.GetSize(path)
+	require.Less(t, f.host.Disk.GetSize(statePaths[0]), int64(4<<20))
+}
+
+// A power loss tears the pages of one table file, and the other file is then lost. No sum may be.
+func TestTornTableSurvivesLossOfItsMirror(t *testing.T) {
+	tablePaths, tearCount := ListPaths(testPath)[2:], 0
+	for seed := range uint64(20) {
+		h := &history{fixture: newFixture(t, seed)}
+		h.options.Cache = checksum.NewCache(1 << 14)
+		require.NoError(t, h.create(Initial{BlockCount: testBlockCount}))
+		tornPath, lostPath := tablePaths[seed%2], tablePaths[1-seed%2]
+		remainingWriteCount := 12 + seed/2
+		h.host.Disk.OnApply = func(path string, op *store.Op) {
+			if path == tornPath && op.Kind == store.Write && !op.IsDurable {
+				remainingWriteCount--
+			}
 		}
+		h.host.Disk.OnTear = func(path string, _ int64) {
+			if path == tornPath {
+				tearCount++
+			}
+		}
+		h.runFor(0, func(t *task.Task) {
+			for {
+				h.addStep()
+				h.replaySteps()
+				require.NoError(h, h.state.Store(t))
+			}
+		})
+		require.True(t, h.world.RunUntil(time.Minute, func() bool { return remainingWriteCount == 0 }))
+		h.restart(true)
+		h.host.Disk.RemoveFile(lostPath)
+		require.NoError(t, h.reopen())
+		h.checkOpenedState()
 	}
-	require.Less(t, size, int64(8<<20))
+	require.Greater(t, tearCount, 100)
 }
 
 // FuzzOpen stores any content as a valid base and delta, and then overwrites the start of one file.
