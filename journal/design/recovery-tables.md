@@ -15,6 +15,7 @@ A prototype of that model had corrected the first draft in 14 places. It kept ev
 | A record always moves its open predecessor's checksum into the table | A write is logged, and repeated after a crash. Then E is N, which no image has: one damaged copy beats the intact one | A record with the same checksum leaves the table alone |
 | Any write may replace an open record without table B | The same, with other content | Table B comes first, except for a repeat |
 | A repeat needs no table B | One node has closed the record by its payload, so its E is N | Only if every listed node has it open |
+| A write of the whole block ends a record that row 3 has left open | That write is interrupted too. The copy that was unreadable is intact, but matches neither of its checksums, so the other's damage passes as a tear | Row 5 first makes the block `bad`. If that write is then interrupted, reads keep failing until the next |
 | The table may take N before the close entry is durable. "That only turns row 2 into row 4" | It does, and row 4 then serves damage although the restored peer has the old content | Row 4 needs E to differ from N. Otherwise every node had the write, or it changed nothing, so nothing can be torn |
 | A resync's copies and `clean` entries have no position | The target is restored to the middle of its resync, and passes as current | Advance the position, and store the target's before the block is clean |
 | A readmission needs no entry | A write that was flushed during the resync is still open on the target. After a failover, damage passes as a tear | The target first closes the acknowledged writes durably |
@@ -30,5 +31,5 @@ Of the prototype's rules, `stored-peer-position` became `ClosePosition` and `Con
 
 ## A wrong guess
 
-The prototype called a copy intact if it matched E or N. That takes the design's own checksums on trust, and would have excused the first three counterexamples as the stated limit.
+The prototype called a copy intact if it matched E or N. That takes the design's own checksums on trust, and would have excused the first four counterexamples as the stated limit.
 The check now calls a copy intact if it is a whole version that the guest may read.

@@ -34,3 +34,16 @@ four backup sets, and 1,024 runs for each segment. The table writes back above t
 
 The plan allocated all but the table's pages with a sparse volume too. That is 2.4 GB for an empty 4 TB volume, so the state's share of a segment is now allocated with that segment's pages, before the first write to it.
 Such a volume starts with under 8 MiB. Sets that are irregular in segments that were never written can exceed the reservation. The files then grow like any other.
+
+## Torn pages of the table
+
+[K12](../bugs/K12-torn-checksum-page.md) needs a checksum for each sector of the table.
+
+| Option | Why not |
+|---|---|
+| A CRC and a generation in each sector | A page then holds 992 sums, not 1,016. The conversion would read 4 GB and write 8 GB for 4 TB, while the VMs wait, instead of taking a second |
+| 4 bytes in each sector, which keeps 1,016 sums, with the generation added to the CRC | A reader must accept a window of later generations, and each bit of that window is lost for detection. The daemon would also have to read both layouts |
+| A third copy of the pages in flight | Half as many bytes again |
+
+Instead, the last page of each file gets the old and the new CRC of each sector that a write-back is about to replace. A start reseals a page whose sectors all match one of the two, under its old generation.
+That costs one durable write of 4 KiB for each file and write-back, which writes up to 128 KiB. `TestTornTableSurvivesLossOfItsMirror` loses sums without that repair.

@@ -42,7 +42,7 @@ func (s *state) checkFailedRead() string {
 	switch {
 	case !s.hasStorageFault():
 		return FailedRead
-	case !s.history.isClass2:
+	case !s.history.isClass2 && !s.guest.isLeftOpen:
 		return FailedReadInClass1
 	case s.hasListedNode(func(n *node) bool { return n.hasContent(expected) && s.getExpected(n) == expected }):
 		return IntactCopyRefused

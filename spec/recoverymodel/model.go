@@ -30,8 +30,10 @@ const (
 	NewestRecord
 	// RepeatKeepsPrevious excepts an earlier record with the same checksum, which may never have reached an image.
 	RepeatKeepsPrevious
-	// DecideBeforeWrite applies table B to an open record before the next write, unless that repeats it, or row 3 applies.
+	// DecideBeforeWrite applies table B to an open record before the next write, unless that repeats it.
 	DecideBeforeWrite
+	// BadBeforeWrite applies row 5 to a record that row 3 has left open, before a write replaces the block.
+	BadBeforeWrite
 	// CloseChecksum replaces N by the checksum with which a node has closed the record.
 	CloseChecksum
 	// CloseAfterBoth closes a record only once every replicating node has the write.

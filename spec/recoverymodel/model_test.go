@@ -74,22 +74,25 @@ func TestEachRuleHasCounterexample(t *testing.T) {
 		"NewestRecord":        {NewestRecord, Bounds{WriteCount: 2, FaultCount: 1}, FalseReport},
 		"RepeatKeepsPrevious": {RepeatKeepsPrevious, crashes, FalseReport},
 		"DecideBeforeWrite":   {DecideBeforeWrite, Bounds{WriteCount: 2, FaultCount: 2, DamageCount: 1}, WrongReadInClass1},
-		"CloseChecksum":       {CloseChecksum, crashes, FalseReport},
-		"CloseAfterBoth":      {CloseAfterBoth, crashes, WrongRead},
-		"SourceClosesLast":    {SourceClosesLast, damage, FailedReadInClass1},
-		"PayloadIsCopy":       {PayloadIsCopy, damage, FailedReadInClass1},
-		"TornOnWriter":        {TornOnWriter, Bounds{WriteCount: 2, FaultCount: 1, HasRestore: true}, WrongReadInClass1},
-		"SyncAtStart":         {SyncAtStart, crashes, FailedRead},
-		"ClosePosition":       {ClosePosition, restore, WrongReadInClass1},
-		"ConnectionPosition":  {ConnectionPosition, restore, WrongReadInClass1},
-		"ResyncPosition":      {ResyncPosition, Bounds{WriteCount: 1, FaultCount: 3, HasRestore: true}, WrongReadInClass2},
-		"ResyncEndsRecords":   {ResyncEndsRecords, crashes, FailedRead},
-		"ReadmissionCloses":   {ReadmissionCloses, damage, WrongReadInClass2},
-		"DirtyIncludesLogs":   {DirtyIncludesLogs, crashes, WrongRead},
-		"TargetChecksum":      {TargetChecksum, damage, WrongReadInClass2},
-		"BadEnds":             {BadEnds, damage, IntactCopyRefused},
-		"NoFlushException":    {NoFlushException, restore, WrongReadInClass2},
-		"ExclusionPosition":   {ExclusionPosition, restore, WrongReadInClass2},
+		"BadBeforeWrite": {
+			BadBeforeWrite, Bounds{WriteCount: 2, FaultCount: 2, DamageCount: 1, ReadErrorCount: 1}, WrongReadInClass2,
+		},
+		"CloseChecksum":      {CloseChecksum, crashes, FalseReport},
+		"CloseAfterBoth":     {CloseAfterBoth, crashes, WrongRead},
+		"SourceClosesLast":   {SourceClosesLast, damage, FailedReadInClass1},
+		"PayloadIsCopy":      {PayloadIsCopy, damage, FailedReadInClass1},
+		"TornOnWriter":       {TornOnWriter, Bounds{WriteCount: 2, FaultCount: 1, HasRestore: true}, WrongReadInClass1},
+		"SyncAtStart":        {SyncAtStart, crashes, FailedRead},
+		"ClosePosition":      {ClosePosition, restore, WrongReadInClass1},
+		"ConnectionPosition": {ConnectionPosition, restore, WrongReadInClass1},
+		"ResyncPosition":     {ResyncPosition, Bounds{WriteCount: 1, FaultCount: 3, HasRestore: true}, WrongReadInClass2},
+		"ResyncEndsRecords":  {ResyncEndsRecords, crashes, FailedRead},
+		"ReadmissionCloses":  {ReadmissionCloses, damage, WrongReadInClass2},
+		"DirtyIncludesLogs":  {DirtyIncludesLogs, crashes, WrongRead},
+		"TargetChecksum":     {TargetChecksum, damage, WrongReadInClass2},
+		"BadEnds":            {BadEnds, damage, IntactCopyRefused},
+		"NoFlushException":   {NoFlushException, restore, WrongReadInClass2},
+		"ExclusionPosition":  {ExclusionPosition, restore, WrongReadInClass2},
 		"OutdatedReplica": {
 			OutdatedReplica, Bounds{WriteCount: 1, FaultCount: 1, HasImageFailure: true}, WrongReadInClass2,
 		},
@@ -98,6 +101,9 @@ func TestEachRuleHasCounterexample(t *testing.T) {
 	for name, expected := range counterexamples {
 		rules[expected.rule] = true
 		t.Run(name, func(t *testing.T) {
+			if slices.Contains(largeBounds, expected.bounds) && !*checksLargeBounds {
+				t.Skip("the search needs -large")
+			}
 			t.Parallel()
 			traces := Search(expected.bounds, expected.rule, expected.outcome).Traces
 			require.Contains(t, traces, expected.outcome)

@@ -40,18 +40,19 @@ func (m *model) emitDecision(s *state) {
 		return
 	}
 	m.emitRepeat(s)
-	decision := recovery.DecideOpenBlock(m.describeOpenBlock(s, r))
-	if decision.Action == recovery.LeaveOpen || !m.hasRule(DecideBeforeWrite) {
+	block := m.describeOpenBlock(s, r)
+	decision := recovery.DecideOpenBlock(block)
+	if !m.hasRule(DecideBeforeWrite) || decision.Action == recovery.LeaveOpen && !m.hasRule(BadBeforeWrite) {
 		m.emitSubmissions(s)
 	}
+	next := *s
 	if decision.Action == recovery.LeaveOpen {
-		return
+		decision, next.guest.isLeftOpen = recovery.AbandonOpenBlock(block), true
 	}
 	if outcome := s.checkDecision(decision); outcome != "" {
 		m.visitor.Stop(outcome, "decide(row=%d)", decision.Action)
 		return
 	}
-	next := *s
 	next.operation, next.current.sum, next.source = settling, toContent(decision.Sum), recovery.NoSource
 	if decision.Source != recovery.NoSource {
 		next.source = int8(decision.Source) ^ int8(s.primary)

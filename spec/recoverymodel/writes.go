@@ -15,7 +15,9 @@ func (m *model) emitSubmissions(s *state) {
 
 func (s *state) startWrite(value content) {
 	s.operation, s.current = writing, record{position: s.getNextPosition(), sum: value}
-	s.guest = guest{allowed: s.guest.allowed | value, allowedSinceFlush: s.guest.allowedSinceFlush | value}
+	g := &s.guest
+	g.allowed, g.allowedSinceFlush, g.pinned = g.allowed|value, g.allowedSinceFlush|value, 0
+	g.isAcknowledged, g.isSealed = false, false
 }
 
 // appendRecord ends the block's earlier record, whose checksum becomes E.
@@ -72,7 +74,7 @@ func (m *model) emitWriteSteps(s *state) {
 	}
 	if next := *s; isDone && (!s.isAlone() || !s.getPrimary().record.isOpen()) {
 		next.guest.allowed, next.guest.pinned = s.current.sum, s.current.sum
-		next.guest.isAcknowledged, next.guest.isSealed = true, s.isAlone()
+		next.guest.isAcknowledged, next.guest.isSealed, next.guest.isLeftOpen = true, s.isAlone(), false
 		next.closablePosition, next.isMirrored = s.current.position, isMirrored
 		next.endOperation()
 		m.emit(next, "acknowledge")

@@ -48,7 +48,7 @@ const (
 	ChooseNew OpenAction = iota + 1
 	// ChoosePrevious chooses the bytes from before the write.
 	ChoosePrevious
-	// LeaveOpen fails reads of the block until a retry succeeds, or a write replaces the whole block.
+	// LeaveOpen fails reads of the block until a retry succeeds, or AbandonOpenBlock ends the record.
 	LeaveOpen
 	// AcceptTorn chooses bytes that match no checksum. The other copy's are kept, and the report is `unverified`.
 	AcceptTorn
@@ -86,8 +86,13 @@ func DecideOpenBlock(b OpenBlock) OpenDecision {
 		source := b.findWriter()
 		return OpenDecision{AcceptTorn, source, b.Copies[source].Content}
 	default: // Row 5.
-		return OpenDecision{MarkBad, NoSource, newSum}
+		return AbandonOpenBlock(b)
 	}
+}
+
+// AbandonOpenBlock is row 5. It also ends LeaveOpen, before a write replaces the block or a node is readmitted.
+func AbandonOpenBlock(b OpenBlock) OpenDecision {
+	return OpenDecision{MarkBad, NoSource, b.getNewSum()}
 }
 
 func (c OpenCopy) isClosed() bool { return c.Record == Closed || c.Record == ClosedWithPayload }
