@@ -28,7 +28,11 @@ const filledBlockCount = 1024
 
 func startFilledPair(t *testing.T) *filledPair {
 	t.Parallel()
-	p := &filledPair{Pair: pairtest.Start(t, 1, smallVolumeSize), t: t}
+	return fillPair(t, pairtest.Start(t, 1, smallVolumeSize))
+}
+
+func fillPair(t *testing.T, pair *pairtest.Pair) *filledPair {
+	p := &filledPair{Pair: pair, t: t}
 	p.expected = writeVersion(p.Pair, nodeA, 0, filledBlockCount, "cold")
 	return p
 }

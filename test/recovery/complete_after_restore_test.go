@@ -14,7 +14,7 @@ import (
 
 // The later write returns the blocks to the version before the payload, so only the witness shows that the restored payload is older.
 func TestCommandLeavesLaterWriteAfterRestoreOfMetadata(t *testing.T) {
-	p := startFilledPair(t)
+	p := startPairWithPayloads(t)
 	p.degrade()
 	p.writePendingPayload(powerloss.FailingSyncs)
 	p.cutPower(nodeA)

@@ -26,7 +26,7 @@ func TestCommandLeavesConflictOfUnlistedVolumeWithoutWitness(t *testing.T) {
 
 // The version before the payload may also be a later write, and only the witness can rule that out.
 func TestCommandLeavesPreviousVersionUntilWitnessAnswers(t *testing.T) {
-	p := startFilledPair(t)
+	p := startPairWithPayloads(t)
 	p.degrade()
 	p.writePendingPayload(powerloss.FailingSyncs)
 	p.cutPower(nodeA)

@@ -45,7 +45,7 @@ func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 		"alone": {false, syscall.SIGTERM}, "alone, killed": {false, syscall.SIGKILL}, "with the peer": {true, syscall.SIGTERM},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := startFilledPair(t)
+			p := startPairWithPayloads(t)
 			copyPath := replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"), test.signal)
 			if test.hasPeer {
 				p.StartNodes(nodeA)

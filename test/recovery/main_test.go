@@ -29,7 +29,7 @@ var isFull = flag.Bool("full", false, "run every cell of the matrix, and the out
 
 func TestMain(m *testing.M) {
 	pairtest.RaiseParallelism(10)
-	pairtest.RunTests(m, program.PowerLoss)
+	pairtest.RunTests(m, program.PowerLoss, program.FaultPoints)
 }
 
 // blockID names one block of a volume.

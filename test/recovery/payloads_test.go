@@ -12,8 +12,7 @@ import (
 )
 
 func TestCommandCompletesImagesOfCrashedSoleNode(t *testing.T) {
-	t.Parallel()
-	p := pairtest.Start(t, 1, 16<<20)
+	p := startPairWithPayloads(t)
 	p.StopNodes(syscall.SIGTERM, nodeB)
 	p.AwaitDegraded(nodeA)
 	p.RequireRefusal(nodeA, "another twindisk node", "volume", "complete")

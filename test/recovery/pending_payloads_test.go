@@ -11,13 +11,24 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/tools/cluster"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
+	"twindisk/test/program"
 )
 
 // The tests in this file start with an acknowledged write that only a survivor's group log holds.
 
 const pendingIndex, pendingCount = 200, 8
+
+// startPairWithPayloads returns a pair whose sole node logs payloads, as releases 0.3.0 and 0.4.0 did.
+func startPairWithPayloads(t *testing.T) *filledPair {
+	t.Parallel()
+	return fillPair(t, pairtest.StartCluster(t, cluster.Options{
+		Executable: program.ActivateFaultPoint(t, pairtest.GetExecutable(), "log-payloads"),
+		Volumes:    1, VolumeSize: smallVolumeSize, Configure: pairtest.SetModerateTimeouts,
+	}))
+}
 
 // writePendingPayload makes the image of node a fail as kind says, so the write-back of the next write cannot end.
 func (p *filledPair) writePendingPayload(kind powerloss.FaultKind) {
@@ -86,7 +97,7 @@ func TestPendingPayloadSurvives(t *testing.T) {
 	} {
 		for _, kind := range kinds {
 			t.Run(name+","+string(kind), func(t *testing.T) {
-				p := startFilledPair(t)
+				p := startPairWithPayloads(t)
 				p.degrade()
 				p.writePendingPayload(kind)
 				stopSurvivor(p)
@@ -104,7 +115,7 @@ func TestPendingPayloadSurvives(t *testing.T) {
 }
 
 func TestSnapshotHoldsPendingPayload(t *testing.T) {
-	p := startFilledPair(t)
+	p := startPairWithPayloads(t)
 	p.degrade()
 	p.writePendingPayload(powerloss.FailingSyncs)
 	p.RunCommand(nodeA, 0, "volume", "snapshot", "create", "vm00", "first")
@@ -132,7 +143,7 @@ func TestPendingPayloadSurvivesUnmountedVolumesDirectory(t *testing.T) {
 		"volume complete": func(p *filledPair) { p.RequireRefusal(nodeA, "stay in the group log", "volume", "complete") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := startFilledPair(t)
+			p := startPairWithPayloads(t)
 			p.degrade()
 			p.writePendingPayload(powerloss.FailingSyncs)
 			p.cutPower(nodeA)

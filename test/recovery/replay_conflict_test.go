@@ -20,7 +20,7 @@ func TestCommandLeavesUnexplainedContentWithoutWitness(t *testing.T) {
 
 // startWithUnexplainedContent returns a rebooted sole node whose image holds neither its payload nor the version before that.
 func startWithUnexplainedContent(t *testing.T) (p *filledPair, imagePath string, unexplained []byte) {
-	p = startFilledPair(t)
+	p = startPairWithPayloads(t)
 	p.degrade()
 	p.writePendingPayload(powerloss.FailingSyncs)
 	p.cutPower(nodeA)

@@ -31,6 +31,7 @@ func TestAdoptionOfCopyWithInterruptedWriteNeedsAssignment(t *testing.T) {
 	for line, expectsWrite := range map[string]bool{copyPath: true, "none": false} {
 		t.Run(line, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
+				c.enablePayloads()
 				c.excludeSecondary()
 				c.createColdVolume()
 				requireNoError(c.writeBlocks(c.primary, coldVolume, largeFirst, largeCount))

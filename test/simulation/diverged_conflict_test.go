@@ -12,6 +12,7 @@ import (
 // A power loss tears a write-back on a sole node, whose peer is then promoted. No disk is damaged or restored.
 func TestRejoinReportsTornWriteBackAsForcedPromotion(t *testing.T) {
 	runForEachRole(t, func(c *scenario, forced block.NodeID) {
+		c.enablePayloads()
 		diverged, path := forced.Peer(), getImagePath(volumeNames[0])
 		disk := c.Hosts[diverged].Disk
 		c.isIdle = true

@@ -279,7 +279,7 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 	if w.isFlushed = w.isFlushed || w.isDegraded && !a.node.pair.GetStatus().PeerConnected; !w.isFlushed {
 		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
 	}
-	w.mayBeLogged = g.isSoleAuthority(id)
+	w.mayBeLogged = g.logsPayloads && g.isSoleAuthority(id)
 	w.isOnlyLogged = w.mayBeLogged && g.isOnlyLogged(id, a.Name, w)
 	for _, holder := range []block.NodeID{id, id.Peer()} {
 		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt || holder == id && w.isOnlyLogged && !request.FUA {

@@ -60,6 +60,8 @@ type simulation struct {
 	// configure changes the options of each node that starts.
 	configure func(*pair.Options)
 	poolSize  int64
+	// logsPayloads means that enablePayloads was called.
+	logsPayloads bool
 	// repeatRate is the share of the guests' writes that repeat an earlier content.
 	repeatRate float64
 	// laneCount is small, so that payloads share a lane in some seeds.
@@ -242,6 +244,9 @@ func (s *simulation) startOn(host *world.Host) *node {
 	s.configure(&options)
 	requireNoError(options.CreatePools(s.poolSize))
 	n.pair = pair.New(options)
+	if s.logsPayloads {
+		n.pair.EnablePayloads()
+	}
 	s.cleanUp = append(s.cleanUp, n.pair.Abandon)
 	for _, pool := range options.ListPools() {
 		s.cleanUp = append(s.cleanUp, func() { requireNoError(pool.Close()) })

@@ -33,7 +33,7 @@ func (o *oracle) collectPayloadWrites(id block.NodeID) payloadWrites {
 		state := &b.copies[id]
 		isReleased := o.g.Now() > state.writtenAt+payloadLifetime+diskTime && o.isHealthySince(id, state.writtenAt)
 		for _, w := range b.copies[id.Peer()].open {
-			mayBeLogged := w.process.Host.Node == id && (w.mayBeLogged || !w.isAcknowledged && o.g.isSoleAuthority(id))
+			mayBeLogged := w.process.Host.Node == id && (w.mayBeLogged || o.g.logsPayloads && !w.isAcknowledged && o.g.isSoleAuthority(id))
 			if mayBeLogged && w.getEndTime() >= supersededAt && (!isReleased || !b.holdsWrite(w, state.content)) {
 				payloads[b] = append(payloads[b], w)
 			}

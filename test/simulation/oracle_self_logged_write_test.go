@@ -11,6 +11,7 @@ import (
 // The second write starts before the exclusion, and is acknowledged from the log alone. The peer's copy equals the last content of the image, but lacks that write.
 func TestOracleRequiresLoggedWriteThatStartedBeforeExclusion(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
+		r.enablePayloads()
 		r.isIdle = true
 		r.RunFor(settleTime)
 		b := r.drawColdBlock()
@@ -35,6 +36,7 @@ func TestOracleRequiresLoggedWriteThatStartedBeforeExclusion(t *testing.T) {
 // This is an open bug. A power loss before the payload's write-back leaves the same files and the same witness.
 func TestOracleAllowsUnnoticedReplayOverRepeatedContent(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
+		r.enablePayloads()
 		r.isIdle = true
 		r.degrade()
 		b := r.oracle.getBlock(volumeNames[0], largeAreaIndex)

@@ -11,6 +11,7 @@ import (
 // The restore destroys the only copy of a write. A later failed write then makes the image's older content pass for a torn one.
 func TestOracleCountsLostPayloadAsDamage(t *testing.T) {
 	runChecked(t, 8, func(r *checkedRun) {
+		r.enablePayloads()
 		r.isIdle = true
 		r.degrade()
 		b, disk := r.drawColdBlock(), r.Hosts[r.primary].Disk

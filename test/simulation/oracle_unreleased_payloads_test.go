@@ -42,6 +42,7 @@ var failingImages = world.DiskFaults{PathSuffix: ".img", WriteErrorRate: 1}
 // handOverUnreleasedPayload leaves the former primary excluded and stopped, with a payload of b that its image has refused. The new primary has flushed b.
 // It returns the content of that payload.
 func (r *checkedRun) handOverUnreleasedPayload(b *blockState, faults world.DiskFaults) []byte {
+	r.enablePayloads()
 	r.isIdle = true
 	r.degrade()
 	r.Hosts[r.primary].Disk.Faults = faults

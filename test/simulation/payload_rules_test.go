@@ -32,6 +32,7 @@ func TestReplayAfterCrashKeepsUnexplainedContent(t *testing.T) {
 func TestWriteBackOutlastsFailedSyncOfAnotherWrite(t *testing.T) {
 	const volume, loggedCount, largeBlockCount = "paced", 64, 16
 	runScenario(t, func(c *scenario) {
+		c.enablePayloads()
 		c.isIdle = true
 		c.createVolume(volume, (2*loggedCount+largeBlockCount)*block.Size)
 		c.crash(c.secondary)

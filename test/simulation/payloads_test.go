@@ -28,8 +28,17 @@ var imageFaults = map[string]world.DiskFaults{
 	"full disk":     {PathSuffix: coldPath, IsFull: true},
 }
 
+// enablePayloads lets the running and all later processes log payloads, as releases 0.3.0 and 0.4.0 did.
+func (s *simulation) enablePayloads() {
+	s.logsPayloads = true
+	for _, n := range s.nodes {
+		n.pair.EnablePayloads()
+	}
+}
+
 // logColdWrite lets the primary acknowledge a write alone, under faults that may keep it from the image.
 func (c *scenario) logColdWrite(faults world.DiskFaults) {
+	c.enablePayloads()
 	c.createColdVolume()
 	c.crash(c.secondary)
 	c.awaitSoleServer(c.primary, 2*time.Second)

@@ -14,6 +14,7 @@ import (
 // The read gives the peer that payload, and cannot store its checksum on the primary.
 func TestReadSucceedsAfterFailedWritesBeforeReadmission(t *testing.T) {
 	runScenario(t, func(c *scenario) {
+		c.enablePayloads()
 		c.createColdVolume()
 		c.excludeSecondary()
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))

@@ -26,6 +26,7 @@ func (c *scenario) writeUnflushed() []byte {
 }
 
 func (c *scenario) degradeAndWriteUnflushed() []byte {
+	c.enablePayloads()
 	c.createColdVolume()
 	c.excludeSecondary()
 	c.RunFor(settleTime)
@@ -94,6 +95,7 @@ func TestDiskRestoredWithPendingPayloadStaysReadable(t *testing.T) {
 
 func TestPayloadThatIsNewerThanRestoredSuperblockIsReplayed(t *testing.T) {
 	runScenario(t, func(c *scenario) {
+		c.enablePayloads()
 		c.createColdVolume()
 		c.excludeSecondary()
 		disk := c.Hosts[c.primary].Disk
@@ -138,6 +140,7 @@ func TestPayloadOfBlockThatIsUnreadableAtPromotionIsReplayedLater(t *testing.T) 
 
 func TestRejoinReplaysTornWriteBackOfReturningVolume(t *testing.T) {
 	runScenario(t, func(c *scenario) {
+		c.enablePayloads()
 		c.excludeSecondary()
 		c.createColdVolume()
 		content := c.writeUnflushed()

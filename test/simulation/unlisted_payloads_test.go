@@ -25,6 +25,7 @@ func TestAdoptedImageHasPayloadsOfUnlistedVolume(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runDegraded(t, func(c *scenario, survivor block.NodeID) {
+				c.enablePayloads()
 				disk := c.Hosts[survivor].Disk
 				backup := disk.TakeSnapshot()
 				c.createColdVolume()

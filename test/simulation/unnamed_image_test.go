@@ -73,6 +73,7 @@ func TestAdoptionRefusesUndecidedImageUntilOperatorAssignsPayloads(t *testing.T)
 		for line, expectsWrite := range map[string]bool{coldPath + "\n": true, "\ufeff" + coldPath + "\r\n": true, "none\n": false} {
 			t.Run(name, func(t *testing.T) {
 				runScenario(t, func(c *scenario) {
+					c.enablePayloads()
 					c.excludeSecondary()
 					c.createColdVolume()
 					if !test.hasNoData {

@@ -63,6 +63,9 @@ func (p *Pair) closeGroupLog(t *task.Task) error {
 	return t.Call(group.Scheduler, group.Close)
 }
 
+// EnablePayloads sets replica.Options.LogsPayloads. Only the simulator calls it.
+func (p *Pair) EnablePayloads() { p.shared.Replicas.LogsPayloads = true }
+
 // CompleteImages replaces Start and Stop. It writes the payloads that a crash has left in the group log to the
 // images, and returns their number. It needs no peer or front end, needs the witness only after a reboot, and opens no volume if there are none.
 func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {

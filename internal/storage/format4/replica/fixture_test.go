@@ -50,6 +50,8 @@ type fixture struct {
 	cacheSize int64
 	diskID    string
 	lastStamp uint64
+	// logsPayloads is Options.LogsPayloads. Seeded tests cover both values.
+	logsPayloads bool
 	// kept holds what replays have saved.
 	kept []divergence.Content
 }
@@ -68,7 +70,7 @@ func forEachSeed(t *testing.T, body func(f *fixture)) {
 }
 
 func newEmptyFixture(t *testing.T, seed uint64) *fixture {
-	f := &fixture{World: world.New(seed, world.DefaultConfig()), t: t, cacheSize: 1 << 20, diskID: "disk"}
+	f := &fixture{World: world.New(seed, world.DefaultConfig()), t: t, cacheSize: 1 << 20, diskID: "disk", logsPayloads: seed%2 == 1}
 	f.host, f.disk = f.Hosts[0], f.Hosts[0].Disk
 	t.Cleanup(func() { f.replica.Scheduler.Abandon() })
 	return f
@@ -99,7 +101,7 @@ func (f *fixture) startProcess() {
 	scheduler := task.NewScheduler(process.NewExecutor())
 	options := &Options{
 		Files: process.FileSystem(), Volatile: process.VolatileStore(), Checksums: checksum.NewCache(f.cacheSize),
-		Logger: slog.New(slog.DiscardHandler), DiskID: f.diskID, GroupLog: writelog.NewGroup(scheduler),
+		Logger: slog.New(slog.DiscardHandler), DiskID: f.diskID, LogsPayloads: f.logsPayloads, GroupLog: writelog.NewGroup(scheduler),
 	}
 	f.disk.Faults, f.disk.OnApply = world.DiskFaults{}, nil
 	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)

@@ -22,6 +22,9 @@ const maxPayloadSize = 32 << 10
 
 // acceptsPayload reports whether any data of a LogFirst write should be logged.
 func (r *Replica) acceptsPayload(w *Write) bool {
+	if !r.options.LogsPayloads && !faultpoint.IsActive("log-payloads") {
+		return false
+	}
 	isGuestData := len(w.Entry.Sums) > 0 && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
 	return isGuestData && (r.image.AcceptsPayloads() || w.isLoggedEdgeOnFullDisk()) && w.isSmallOrOverlapsPayload() && !r.mayHaveStaleSums(w.Entry.Blocks)
 }

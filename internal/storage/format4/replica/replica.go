@@ -48,6 +48,11 @@ type Options struct {
 	DiskID string
 	// HasKeptFormat1Writes means that images with metadata of format 1 hold every write that the node has acknowledged.
 	HasKeptFormat1Writes bool
+	// LogsPayloads lets a sole node write as release 0.4.0 did: it logs small writes with their data, and acknowledges
+	// others before their end is durable. That saves up to two durable steps. It is off because the replay of a restored
+	// log can undo a later write. Only tests of the recovery from that release's logs turn it on.
+	// See journal/design/sole-node-without-payloads.md.
+	LogsPayloads bool
 	// LogEvidence decides the replays.
 	LogEvidence payload.Evidence
 	// DiskTimeout is how long a disk may make no progress. With 0, no read counts as slow.

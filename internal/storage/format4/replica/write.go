@@ -41,12 +41,13 @@ type Write struct {
 	syncFailureCount int
 	payloads         payloadCommit
 	onCommitted      func(error)
+	onEndCommitted   func(error)
 }
 
 // Bind prepares w for r. onDone receives the result of each Apply, possibly before Apply returns.
 func (w *Write) Bind(r *Replica, onDone func(error)) {
 	if w.replica == nil {
-		w.onCommitted, w.disk.OnDone = w.handleCommitted, w.handleDiskDone
+		w.onCommitted, w.onEndCommitted, w.disk.OnDone = w.handleCommitted, w.handleEndCommitted, w.handleDiskDone
 		w.disk.OnProgress = func() { w.replica.Stall.RecordProgress(w.stallToken) }
 	}
 	w.replica, w.onDone, w.disk.KeepAllocated = r, onDone, r.IsThick
@@ -261,20 +262,32 @@ func (w *Write) handleZeroingSynced(err error) {
 	}
 }
 
-// finishInPlace ends a write that has reached the image.
+// finishInPlace ends a write that has reached the image. A LogFirst write ends only once its Done entry is durable:
+// after a power loss, any content of its blocks would otherwise pass as a torn write.
 func (w *Write) finishInPlace() {
 	r := w.replica
 	if w.isLogFirst() {
 		r.appendDurableEnd(w.Entry.Position)
 		r.resultOffset = r.log.GetEnd()
-		r.log.Commit(r.resultOffset, writelog.Grouped, nil)
-		w.onDone(nil)
+		if r.options.LogsPayloads || faultpoint.IsActive("acknowledge-before-end-commit") {
+			r.log.Commit(r.resultOffset, writelog.Grouped, nil)
+			w.onDone(nil)
+			return
+		}
+		r.log.Commit(r.resultOffset, writelog.Grouped, w.onEndCommitted)
 		return
 	}
 	r.syncer.hasUnsynced = true
 	r.syncer.recordStart() // A running sync may drop this write, and the process may then die before it sees the error.
 	r.appendMark(writelog.Done, w.Entry.Position)
 	w.onDone(nil)
+}
+
+func (w *Write) handleEndCommitted(err error) {
+	if err != nil {
+		err = w.describeError(w.replica.countDiskError(err))
+	}
+	w.onDone(err)
 }
 
 func (r *Replica) appendDurableEnd(position writelog.Position) {
@@ -284,5 +297,9 @@ func (r *Replica) appendDurableEnd(position writelog.Position) {
 func (w *Write) fail(err error) {
 	w.replica.syncer.hasFailedWrite = true
 	w.replica.Abandon(w)
-	w.onDone(fmt.Errorf("write %d blocks at block %d: %w", w.Entry.Blocks.Count, w.Entry.Blocks.First, err))
+	w.onDone(w.describeError(err))
+}
+
+func (w *Write) describeError(err error) error {
+	return fmt.Errorf("write %d blocks at block %d: %w", w.Entry.Blocks.Count, w.Entry.Blocks.First, err)
 }

@@ -1,0 +1,116 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/test/simulation/world"
+)
+
+// In these tests a sole node has acknowledged a small write, and no time passes before the next step.
+
+// overwriteAlone returns the content of the first cold block before and after that write. prepare runs before it.
+func (c *scenario) overwriteAlone(prepare func(disk *world.Disk)) (previous, written []byte) {
+	c.createColdVolume()
+	c.excludeSecondary()
+	disk := c.Hosts[c.primary].Disk
+	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, loggedBlockCount))
+	c.RunFor(settleTime)
+	previous, written = bytes.Clone(disk.GetDurableBlock(coldPath, 0)), make([]byte, block.Size)
+	prepare(disk)
+	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, loggedBlockCount))
+	fillStamp(written, c.lastStamp)
+	return previous, written
+}
+
+func (c *scenario) restartAlone() {
+	c.start(c.primary)
+	c.awaitSoleServer(c.primary, recoveryTimeout)
+}
+
+func TestRestoredMetadataOfSoleNodeLeavesLaterWrite(t *testing.T) {
+	for name, request := range laterWrites {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.overwriteAlone(func(*world.Disk) {})
+				disk := c.Hosts[c.primary].Disk
+				backup := disk.TakeSnapshot()
+				c.Witness.SetReachable(c.primary, false)
+				expected := c.writeLater(request)
+				c.cutPower(c.primary)
+				c.restoreMetadataFiles(c.primary, backup)
+				c.endFaults()
+				c.RunFor(30 * time.Second)
+				require(bytes.Equal(disk.GetCurrentBlock(coldPath, 0), expected), "the image lacks the later write")
+			})
+		})
+	}
+}
+
+func TestSoleWriteSurvivesStartOnCloneOfImage(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.overwriteAlone(func(*world.Disk) {})
+		c.crash(c.primary)
+		disk := c.Hosts[c.primary].Disk
+		var original [loggedBlockCount][]byte
+		for index := range original {
+			original[index] = bytes.Clone(disk.GetCurrentBlock(coldPath, int64(index)))
+		}
+		c.restartAlone()
+		c.stopAndWait(c.primary)
+		for index, content := range original {
+			disk.SetBlock(coldPath, int64(index), content)
+		}
+		c.restartAlone()
+		c.requireColdWriteReadable()
+		c.requireRecovery()
+	})
+}
+
+func TestSoleWriteOverUnnoticedDamageSurvivesPowerLoss(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.overwriteAlone(func(disk *world.Disk) { disk.SetBlock(coldPath, 0, bytes.Repeat([]byte{0xDA}, block.Size)) })
+		c.cutPower(c.primary)
+		c.restartAlone()
+		c.requireColdWriteReadable()
+		c.requireColdWriteInImage()
+	})
+}
+
+func TestOtherContentDoesNotPassAsTornSoleWrite(t *testing.T) {
+	for _, name := range []string{"previous version", "foreign bytes"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				content, written := c.overwriteAlone(func(*world.Disk) {})
+				c.cutPower(c.primary)
+				if name == "foreign bytes" {
+					content = bytes.Repeat([]byte{0xDA}, block.Size)
+				}
+				disk := c.Hosts[c.primary].Disk
+				require(bytes.Equal(disk.GetDurableBlock(coldPath, 0), written), "the image lacks the acknowledged write")
+				disk.SetBlock(coldPath, 0, content)
+				c.restartAlone()
+				require(c.readColdBlock(0) != nil, "the read has succeeded, although no copy holds the acknowledged write")
+			})
+		})
+	}
+}
+
+func TestSoleNodeDiscardsOnFullDisk(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		c.excludeSecondary()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		c.RunFor(settleTime)
+		c.Hosts[c.primary].Disk.Faults = imageFaults["full disk"]
+		holes := rangeset.Range{First: 1, Count: loggedBlockCount}
+		err := c.writeBlocks(c.primary, coldVolume, holes.First, holes.Count)
+		require(err != nil, "a write to holes of a full disk has succeeded")
+		requireNoError(c.discardColdBlocks(0, holes.End()))
+		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
+		c.requireReadable(coldVolume, 0, holes.End()*block.Size)
+	})
+}
