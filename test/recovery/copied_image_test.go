@@ -71,7 +71,7 @@ func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 // A named image that lacks a write is no proven copy, so the survivor does not use it at all.
 func TestSurvivorRefusesNamedOriginalAfterReplayIntoCopy(t *testing.T) {
 	t.Parallel()
-	p := &filledPair{Pair: pairtest.Start(t, 0, 0), t: t}
+	p := &filledPair{Pair: startPayloadCluster(t, 0), t: t}
 	imagePath := p.GetPath(nodeA, namedImageTarget)
 	require.NoError(t, os.WriteFile(imagePath, nil, 0o600))
 	p.RunCommand(nodeA, 0, "volume", "create", "vm00", "--size", strconv.Itoa(smallVolumeSize), "--path-a", imagePath)

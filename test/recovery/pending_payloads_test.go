@@ -21,13 +21,17 @@ import (
 
 const pendingIndex, pendingCount = 200, 8
 
-// startPairWithPayloads returns a pair whose sole node logs payloads, as releases 0.3.0 and 0.4.0 did.
+// startPayloadCluster returns a pair whose sole node logs payloads, as releases 0.3.0 and 0.4.0 did.
+func startPayloadCluster(t *testing.T, volumeCount int) *pairtest.Pair {
+	return pairtest.StartCluster(t, cluster.Options{
+		Executable: program.ActivateFaultPoint(t, pairtest.GetExecutable(), "log-payloads"),
+		Volumes:    volumeCount, VolumeSize: smallVolumeSize, Configure: pairtest.SetModerateTimeouts,
+	})
+}
+
 func startPairWithPayloads(t *testing.T) *filledPair {
 	t.Parallel()
-	return fillPair(t, pairtest.StartCluster(t, cluster.Options{
-		Executable: program.ActivateFaultPoint(t, pairtest.GetExecutable(), "log-payloads"),
-		Volumes:    1, VolumeSize: smallVolumeSize, Configure: pairtest.SetModerateTimeouts,
-	}))
+	return fillPair(t, startPayloadCluster(t, 1))
 }
 
 // writePendingPayload makes the image of node a fail as kind says, so the write-back of the next write cannot end.
