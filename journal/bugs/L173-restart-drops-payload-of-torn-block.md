@@ -14,3 +14,7 @@ A later review kept that. The test by sectors of [L60](L60-replay-over-later-wri
 other sectors under a restored log, leave the same files. The first needs the payload, and the second must not get it. Replaying on the operator's word would close this case, and turn a failed read into a wrong answer in the other.
 
 **Tests.** `TestTornWriteBackIsReplayedAfterRestartWithoutWitness`. `TestRollbackIsFoundAfterRestartWithLostStateFiles` guards the neighboring history.
+
+## In 0.5.0
+
+**Rule:** [a sole node logs no payloads](../design/sole-node-without-payloads.md), and closes a write before it acknowledges it. **Test:** `TestOtherContentDoesNotPassAsTornSoleWrite` in the simulator. It shows that the image holds the write at its acknowledgement, so no write-back is left to tear. The one replay of a log that an earlier release has left in a crash is a part of L60's known issue.

@@ -35,3 +35,7 @@ The oracle expects the payload to be replayed, so its rule 7 fails the seed. Tha
 In a rerun with counters, each such block had a logged write, was in the quarantine, was reported, and failed its reads. The matrix is unchanged, so `-full` fails; its default sample has none of these cells.
 
 **Tests.** `TestWriteOverStaleChecksumSurvivesPowerLoss` and `TestReplayWithholdsAgainAfterResyncOfPromotedReplica`.
+
+## In 0.5.0
+
+**Rule:** [a sole node logs no payloads](../design/sole-node-without-payloads.md), and closes a write before it acknowledges it. **Test:** `TestSoleWriteOverUnnoticedDamageSurvivesPowerLoss` in the simulator. The one replay of a log that an earlier release has left in a crash is a part of L60's known issue.

@@ -38,3 +38,7 @@ A power loss during or before the write-back leaves the same bytes on the disk a
 
 **Tests.** `TestReplayOfRestoredLogKeepsLaterWrite`, `TestWithheldPayloadStaysWithheldAfterCrashAndYieldsToNewWrite`, `TestSupersededPayloadLeavesLaterDiscard`, `TestCommandLeavesLaterWriteAfterRestoreOfMetadata` and `TestCommandLeavesUnexplainedContentWithoutWitness`.
 `TestDiskRestoredWithPendingPayloadStaysReadable` and `TestPayloadThatIsNewerThanRestoredSuperblockIsReplayed` guard the neighboring histories.
+
+## In 0.5.0
+
+**Rule:** [a sole node logs no payloads](../design/sole-node-without-payloads.md), and closes a write before it acknowledges it. **Test:** `TestRestoredMetadataOfSoleNodeLeavesLaterWrite` in the simulator. The bug stays open for the one replay of a log that 0.3.0 or 0.4.0 has left in a crash, and its script now shows that.

@@ -17,3 +17,7 @@ Any later check of such a block writes it, if the table still requires it and th
 The expected failure `L61-replay-into-block-level-clone.py` shows that. It stands in for the clone by restoring the image's content in place.
 
 **Test.** `TestWritesThatWereReplayedIntoCopyReachOriginal`, which replaces a test that expected the failed reads.
+
+## In 0.5.0
+
+**Rule:** [a sole node logs no payloads](../design/sole-node-without-payloads.md), and closes a write before it acknowledges it. **Test:** `TestSoleWriteSurvivesStartOnCloneOfImage` in the simulator. The one replay of a log that an earlier release has left in a crash is a part of L60's known issue.

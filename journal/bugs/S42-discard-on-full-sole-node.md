@@ -22,3 +22,7 @@ It would hold the last free segment, which all commits need. A fix needs such re
 The finder's script now stops in its set-up, since a flush on the full node rightly fails. Without that flush, each of its halves passes, but it then stops the node that has taken over.
 
 **Expected failure.** `S42-small-discard-on-full-sole-node.py` gets ENOSPC for a discard that covers logged writes and frees one block. One that frees 16 MiB succeeds.
+
+## In 0.5.0
+
+**Rule:** [a sole node logs no payloads](../design/sole-node-without-payloads.md), and closes a write before it acknowledges it. **Test:** `TestSoleNodeDiscardsOnFullDisk` in the simulator. The one replay of a log that an earlier release has left in a crash is a part of L60's known issue.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A sole node's metadata is backed up while a payload is pending. A later flushed write replaces all but its first sector. The node dies before
-its next lease renewal, the metadata is restored, and the node reboots.
+"""The metadata of a sole node of 0.4.0 is backed up while a payload is pending. A later flushed write replaces all but its first sector.
+The node dies before its next lease renewal, the metadata is restored, and the node reboots into the current release.
 
 Expected: the image keeps the later write. --control takes the backup after the payload's write-back.
 """
@@ -8,10 +8,12 @@ import signal
 import time
 
 from pair_harness import BLOCK_SIZE, Pair, make_block, record_violation, run_main
+from releases import select_release
 from scenario_helpers import IS_CONTROL, clear_run_directory, log_status, restore_in_place, run_shell
 
 
 def run_scenario():
+    select_release("0.4.0")
     pair, indexes = Pair(), range(100, 104)
     paths = pair.create_volume("100G")
     pair.b.stop_process()
@@ -30,6 +32,7 @@ def run_scenario():
     pair.a.kill_process()
     restore_in_place(f"{pair.directory}/backup", f"{pair.a.directory}/metadata")
     clear_run_directory(pair.a)
+    select_release()
     pair.a.start_process()
     time.sleep(13)
     log_status(pair.a)

@@ -7,7 +7,7 @@ import tempfile
 import pair_harness
 
 CURRENT_PROGRAM = pair_harness.TWINDISK
-COMMITS = {"0.2.1": "2fc8806", "0.3.0": "009fd02"}
+COMMITS = {"0.2.1": "2fc8806", "0.3.0": "009fd02", "0.4.0": "e2607a65"}
 
 
 def build_release(version):
