@@ -3,6 +3,7 @@ package wal
 import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/platform/store"
 )
 
@@ -17,6 +18,8 @@ type batch struct {
 	content     []byte
 	payloads    [][]byte
 	payloadSize int
+	// The first copiedCount payloads are copies.
+	copiedCount int
 	// writers are notified of the result.
 	writers []*Writer
 	// isDue means that the batch must not wait for further entries.
@@ -43,7 +46,7 @@ func newBatch(onWrite func(*batch, error)) *batch {
 
 func (b *batch) reset(offset Offset) {
 	b.offset, b.content, b.payloads, b.payloadSize = offset, b.content[:batchHeaderSize], b.payloads[:0], 0
-	b.writers, b.isDue = b.writers[:0], false
+	b.copiedCount, b.writers, b.isDue = 0, b.writers[:0], false
 }
 
 func (b *batch) getEnd() Offset {
@@ -57,6 +60,14 @@ func (b *batch) addEntry(data, payload []byte, payloadChecksum uint64) {
 	b.content = appendEntry(b.content, data, len(payload), payloadChecksum)
 	if len(payload) > 0 {
 		b.payloads, b.payloadSize = append(b.payloads, payload), b.payloadSize+len(payload)
+	}
+}
+
+// copyPayloads lets the writers reuse their buffers after an error.
+func (b *batch) copyPayloads() {
+	for ; b.copiedCount < len(b.payloads) && !faultpoint.IsActive("log-retries-released-payload"); b.copiedCount++ {
+		payload := &b.payloads[b.copiedCount]
+		*payload = append(bufferpool.AllocateAligned(len(*payload))[:0], *payload...)
 	}
 }
 

@@ -207,6 +207,7 @@ func BenchmarkLatency(b *testing.B) {
 			b.ResetTimer()
 			for index, due := 0, time.Now(); index < b.N; index++ {
 				for due = due.Add(time.Duration(rand.ExpFloat64() * float64(meanInterval))); time.Now().Before(due); {
+					_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The disk's threads may need this CPU.
 				}
 				w, start := writers[rand.N(len(writers))], time.Now()
 				w.executor.Post(func() {

@@ -12,7 +12,7 @@ import (
 func (l *Log) EraseRetired(t *task.Task) error {
 	p := &l.pipeline
 	if l.erasedEnd >= p.payloadEnd {
-		return l.queue.getRefusal()
+		return l.checkWritable()
 	}
 	zeros, start := bufferpool.AllocateAligned(stepSize), p.start
 	for offset, end := start, start+Offset(l.ring.size); offset < end; t.Yield() {

@@ -16,7 +16,7 @@
 //
 // Invariants:
 //   - At most maxInFlightCount batches are in flight, and they become durable in order.
-//   - A run writes each offset once, and all copies of the header name the run before its first batch.
+//   - A run gives each offset one set of entries, and all copies of the header name the run before its first batch.
 //   - Space is reused only after all copies of the header have a later start.
 //   - While the header says isMirrored, both files have every durable batch from the start on.
 //
@@ -24,6 +24,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,8 +74,8 @@ type Options struct {
 	Random func() uint64
 	// Stall, unless it is nil, measures the batches in flight.
 	Stall *store.StallMeter
-	// OnError, unless it is nil, receives the first write error on the log's executor.
-	// All later operations fail with that error, and only a new Open recovers.
+	// OnError, unless it is nil, runs on the log's executor when a write error fails the log.
+	// All operations then report that error until Retry.
 	OnError func(error)
 	// OnPressure, unless it is nil, runs on the log's executor when a batch is submitted while
 	// over half of the ring is unretired. It runs at most once between two checkpoints.
@@ -93,9 +94,9 @@ type Log struct {
 	header header
 	// firstSlots holds, for each file, the copy of the header that may be overwritten first.
 	firstSlots [fileCount]int64
-	// condition and missingRanges are results of Open. missingRanges holds the batches that only the other file has.
-	condition     Condition
-	missingRanges [fileCount][]offsetRange
+	// condition and defects are results of Open.
+	condition Condition
+	defects   [fileCount]fileDefects
 	// maintenance excludes header writes, and the steps of copying and erasing, from each other.
 	maintenance       task.Mutex
 	isMirrorRequested bool
@@ -131,41 +132,72 @@ func (l *Log) Reset(t *task.Task, size int64, above Offset, state []byte) error 
 	return l.restart(t, func() (header, error) {
 		start := (max(above, l.queue.getDurable())/block.Size + 1) * block.Size
 		next := header{
-			generation: l.header.generation, secret: l.options.Random(), size: size, start: start, durable: start,
+			secret: l.options.Random(), size: size, start: start, durable: start,
 			isMirrored: l.isMirrorRequested, state: slices.Clone(state),
 		}
-		l.ring.size, l.condition, l.missingRanges, l.erasedEnd = size, Intact, [fileCount][]offsetRange{}, start
+		l.ring.size, l.condition, l.defects, l.erasedEnd = size, Missing, [fileCount]fileDefects{}, start
 		return next, l.ring.zeroFiles(t)
 	})
 }
 
 // restart stops the appends, lets prepare change the files, and begins a run with the header that prepare returns.
 func (l *Log) restart(t *task.Task, prepare func() (header, error)) error {
-	l.pipeline.drain(t, ErrNotStarted)
-	l.maintenance.Lock(t)
-	defer l.maintenance.Unlock()
-	if l.pipeline.err != nil {
-		return l.pipeline.err
+	refusal := l.queue.getRefusal()
+	if errors.Is(refusal, ErrClosed) {
+		return refusal
 	}
-	next, err := prepare()
-	if err != nil {
-		return l.pipeline.fail(err)
-	}
-	next.isStopped = false
-	next.runs = next.runs.appendRun(l.options.Random(), next.durable)
-	if err := l.storeHeader(t, next); err != nil {
+	if err := l.pipeline.drain(t, ErrNotStarted); err != nil {
+		l.queue.setRefusal(refusal)
 		return err
 	}
+	l.maintenance.Lock(t)
+	defer l.maintenance.Unlock()
+	next, err := prepare()
+	if err == nil {
+		next.isStopped, next.runs = false, next.runs.appendRun(l.options.Random(), next.durable)
+		err = l.storeHeader(t, next)
+	}
+	if err != nil {
+		return fmt.Errorf("start the log %s: %w", l.options.Path, err)
+	}
+	l.condition = Intact
 	l.pipeline.beginRun(next)
+	return nil
+}
+
+// Retry ends a write error. A failed log keeps all entries, including those whose callbacks got the error and those
+// appended since. Retry writes them at their offsets, and returns once all are durable that fit into the ring.
+func (l *Log) Retry(t *task.Task) error {
+	if err := l.resumeAfterError(t); err != nil {
+		return err
+	}
+	return l.pipeline.waitForFittingBatches(t)
+}
+
+func (l *Log) resumeAfterError(t *task.Task) error {
+	p := &l.pipeline
+	l.maintenance.Lock(t)
+	defer l.maintenance.Unlock()
+	t.WaitUntil(&p.progress, func() bool { return p.err == nil || p.isIdle() })
+	if err := l.queue.getRefusal(); err != nil || p.err == nil {
+		return err
+	}
+	if err := l.storeHeader(t, l.header); err != nil { // The error may have been that of a header.
+		return fmt.Errorf("write the log %s: %w", l.options.Path, err)
+	}
+	if err := l.queue.getRefusal(); err != nil { // A Close may have begun.
+		return err
+	}
+	p.resume()
 	return nil
 }
 
 // Flush returns once the entries of all writers so far are durable. They precede the result.
 func (l *Log) Flush(t *task.Task) (Position, error) {
-	end, err := l.queue.sealOpenBatch()
-	if err != nil {
+	if err := l.checkWritable(); err != nil {
 		return Position{}, err
 	}
+	end := l.queue.sealOpenBatch()
 	l.pipeline.submitBatches()
 	if err := l.pipeline.waitUntilDurable(t, end); err != nil {
 		return Position{}, err
@@ -186,7 +218,7 @@ func (l *Log) Checkpoint(t *task.Task, start Offset, state []byte) error {
 			l.pipeline.setStart(next.start)
 		}
 		if err := l.storeHeader(t, next); err != nil {
-			return err
+			return l.pipeline.fail(err)
 		}
 		l.pipeline.setStart(next.start)
 		return nil
@@ -201,21 +233,25 @@ func checkStateSize(state []byte) error {
 }
 
 // Close writes the entries that fit into the ring, records a clean stop and closes the files.
-// It reports only new errors.
+// It does not report an error that has failed the log before.
 func (l *Log) Close(t *task.Task) error {
-	wasWritable := l.queue.getRefusal() == nil
-	l.pipeline.drain(t, ErrClosed)
+	wasWritable := l.checkWritable() == nil
+	err := l.pipeline.drain(t, ErrClosed)
+	l.pipeline.stop(cmp.Or(err, ErrClosed))
 	l.maintenance.Lock(t)
 	defer l.maintenance.Unlock()
-	var err error
-	if wasWritable {
+	if !wasWritable {
+		return l.closeFiles(t)
+	}
+	if err == nil {
 		next := l.header
 		next.isStopped = true
 		err = l.storeHeader(t, next)
 	}
-	l.pipeline.stop(ErrClosed)
 	return errors.Join(err, l.closeFiles(t))
 }
+
+func (l *Log) checkWritable() error { return cmp.Or(l.queue.getRefusal(), l.pipeline.err) }
 
 func (l *Log) closeFiles(t *task.Task) error {
 	return errors.Join(l.ring.closeFiles(t), l.pipeline.volatile.close(t))
@@ -225,7 +261,7 @@ func (l *Log) closeFiles(t *task.Task) error {
 func (l *Log) runMaintenance(t *task.Task, step func() error) error {
 	l.maintenance.Lock(t)
 	defer l.maintenance.Unlock()
-	if err := l.queue.getRefusal(); err != nil {
+	if err := l.checkWritable(); err != nil {
 		return err
 	}
 	return step()
@@ -233,24 +269,23 @@ func (l *Log) runMaintenance(t *task.Task, step func() error) error {
 
 // storeHeader writes one copy in each file and then the other, so that a power loss leaves a valid one in both.
 func (l *Log) storeHeader(t *task.Task, next header) error {
-	if l.pipeline.err != nil {
-		return l.pipeline.err
-	}
-	next.generation++
-	next.durable = max(next.durable, l.queue.getDurable())
+	l.header.generation++ // A failed write may still reach the disk.
+	next.generation, next.durable = l.header.generation, max(next.durable, l.queue.getDurable())
 	content := next.encode(l.options.Owner)
 	err := l.ring.forEachFile(t, func(t *task.Task, fileIndex int) error {
-		first := l.firstSlots[fileIndex]
-		if err := l.ring.writeHeader(t, fileIndex, first, content); err != nil {
-			return err
+		slot := &l.firstSlots[fileIndex]
+		for range slotCount {
+			if err := l.ring.writeHeader(t, fileIndex, *slot, content); err != nil {
+				return err
+			}
+			*slot = 1 - *slot
 		}
-		return l.ring.writeHeader(t, fileIndex, 1-first, content)
+		return nil
 	})
-	if err != nil {
-		return l.pipeline.fail(err)
+	if err == nil {
+		l.header = next
 	}
-	l.header = next
-	return nil
+	return err
 }
 
 // GetDurable returns the end of the durable batches.
@@ -289,9 +324,12 @@ func (l *Log) GetFreeBytes() int64 {
 	return l.queue.getFreeBytes()
 }
 
-// GetMaxEntrySize returns the limit for the total length of an entry's data and payload.
-func (l *Log) GetMaxEntrySize() int {
+// GetSize returns the size of the ring, or 0 for a Missing log.
+func (l *Log) GetSize() int64 {
 	l.queue.mutex.Lock()
 	defer l.queue.mutex.Unlock()
-	return getMaxEntrySize(l.queue.size)
+	return l.queue.size
 }
+
+// GetMaxEntrySize returns the limit for the total length of an entry's data and payload.
+func (l *Log) GetMaxEntrySize() int { return getMaxEntrySize(l.GetSize()) }

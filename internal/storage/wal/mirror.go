@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
@@ -28,7 +29,9 @@ func (l *Log) SetMirrored(t *task.Task, isMirrored bool) error {
 				return l.extendMirror(t, buffer)
 			case l.isMirrorRequested != next.isMirrored:
 				next.isMirrored = l.isMirrorRequested
-				return l.storeHeader(t, next)
+				if err := l.storeHeader(t, next); err != nil {
+					return p.fail(err)
+				}
 			case l.isMirrorRequested:
 				isDone = true
 			default:
@@ -50,42 +53,43 @@ func (l *Log) extendMirror(t *task.Task, buffer []byte) error {
 		return err
 	}
 	size := min(p.mirrorStart-p.start, Offset(len(buffer)))
-	if err := l.copyBatches(t, secondFile, p.mirrorStart-size, buffer[:size]); err != nil {
-		return err
+	start := p.mirrorStart - size
+	if err := l.ring.transfer(t, store.Read, firstFile, start, buffer[:size]); err != nil {
+		return fmt.Errorf("mirror the log %s: %w", l.options.Path, err)
 	}
-	p.mirrorStart -= size
+	if err := l.ring.transfer(t, store.Write, secondFile, start, buffer[:size]); err != nil {
+		return p.fail(err)
+	}
+	p.mirrorStart = start
 	return nil
 }
 
-// repairFiles copies the batches that Open has found in only one file, before a new batch declares them durable.
+// fileDefects is what Open has found wrong with one file of an intact log.
+type fileDefects struct {
+	// missing holds the batches that only the other file has.
+	missing []offsetRange
+	// unreadable holds blocks of the free space. A later Open could not tell them from a lost batch.
+	unreadable []Offset
+}
+
+// repairFiles precedes the first batch of a run, which declares all earlier ones durable in each file.
 func (l *Log) repairFiles(t *task.Task) error {
 	if faultpoint.IsActive("log-start-skips-repair") {
 		return nil
 	}
-	for target, ranges := range l.missingRanges {
-		if len(ranges) == 0 {
-			continue
+	for target, defects := range l.defects {
+		for _, missing := range defects.missing {
+			if err := l.ring.copyRange(t, target, missing); err != nil {
+				return err
+			}
 		}
-		buffer := bufferpool.AllocateAligned(stepSize)
-		for _, missing := range ranges {
-			for offset := missing.start; offset < missing.end; offset += stepSize {
-				if err := l.copyBatches(t, target, offset, buffer[:min(missing.end-offset, stepSize)]); err != nil {
-					return err
-				}
+		zeros := bufferpool.AllocateAligned(block.Size)
+		for _, offset := range defects.unreadable {
+			if err := l.ring.transfer(t, store.Write, target, offset, zeros); err != nil {
+				return err
 			}
 		}
 	}
-	l.missingRanges = [fileCount][]offsetRange{}
-	return nil
-}
-
-// copyBatches copies len(buffer) bytes at offset from the other file to the file with the index target.
-func (l *Log) copyBatches(t *task.Task, target int, offset Offset, buffer []byte) error {
-	if err := l.ring.transfer(t, store.Read, 1-target, offset, buffer); err != nil {
-		return fmt.Errorf("copy the log's batches at offset %d: %w", offset, err)
-	}
-	if err := l.ring.transfer(t, store.Write, target, offset, buffer); err != nil {
-		return l.pipeline.fail(err)
-	}
+	l.defects = [fileCount]fileDefects{}
 	return nil
 }

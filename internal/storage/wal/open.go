@@ -32,7 +32,7 @@ func (c Condition) String() string { return [...]string{"missing", "damaged", "i
 // Summary describes a log at Open.
 type Summary struct {
 	Condition Condition
-	// Cause explains the condition Damaged.
+	// Cause explains the condition Damaged. It wraps the read error if a later Open may find more.
 	Cause error
 	// Start is the first unretired batch, and End follows the last valid one.
 	Start Offset
@@ -109,7 +109,7 @@ func (l *Log) load(t *task.Task, visit func(Entry)) (Summary, error) {
 	l.ring.size = l.header.size
 	s := newScanner(&l.ring, l.header, headers)
 	end := s.scanBatches(t, visit)
-	l.missingRanges = s.missingRanges
+	l.defects = s.defects
 	summary := Summary{
 		Condition: Intact, Cause: s.damage, Start: l.header.start,
 		End: Position{Run: l.header.runs.getLastID(), Offset: end}, State: l.header.state,

@@ -129,11 +129,14 @@ func TestUnreadableEndIsNotTorn(t *testing.T) {
 	}
 }
 
-func TestUnreadableFreeSpaceIsHarmless(t *testing.T) {
+func TestUnreadableFreeSpaceIsRewritten(t *testing.T) {
 	f := newFixture(t, 1)
 	entries := f.appendBatches(2, 1)
 	f.losePower()
 	f.disk.MarkUnreadable(testPath, getBlockIndex(f.log.GetEnd())+1)
+	f.requireRestart(entries...)
+	entries = append(entries, f.appendBatches(1, 0)...) // The log now ends at that block.
+	f.losePower()
 	f.requireRestart(entries...)
 }
 

@@ -42,7 +42,7 @@ type pipeline struct {
 	payloadEnd Offset
 
 	inFlight fifo.Queue[*batch]
-	// failed holds the batches that have ended since err, whose writers are notified after the last of them.
+	// failed holds the batches that have ended since err. They return to the queue after the last of them.
 	failed []*batch
 	err    error
 	// progress is notified when a batch ends, or err is set.
@@ -162,6 +162,9 @@ func (p *pipeline) completeBatch(b *batch) {
 		_ = p.fail(b.err) // The writers get the error from the queue.
 	}
 	if b.err != nil || p.err != nil && !faultpoint.IsActive("log-completes-after-error") {
+		if len(p.failed) == 0 {
+			p.previousChecksum = decodeBatchHeader(b.content).previousChecksum
+		}
 		p.failed = append(p.failed, b)
 		return
 	}
@@ -181,34 +184,48 @@ func (p *pipeline) fail(cause error) error {
 	return p.err
 }
 
-// stop ends all entries that are not durable, and all later operations, with err.
+// stop makes err the result of all entries that are not durable, and of all later operations.
 func (p *pipeline) stop(err error) {
 	p.err = cmp.Or(p.err, err)
-	p.queue.refuseEntries(p.err)
 	p.failEntriesIfIdle()
 	p.progress.Notify()
 }
 
 // failEntriesIfIdle waits for the batches in flight, because the disk may still read their payloads.
 func (p *pipeline) failEntriesIfIdle() {
-	if p.err == nil || !p.isIdle() && !faultpoint.IsActive("log-releases-payload-in-flight") {
-		return
+	if p.err != nil && (p.isIdle() || faultpoint.IsActive("log-releases-payload-in-flight")) {
+		p.queue.setFailure(p.failed, p.err)
+		p.failed = nil
 	}
-	for _, b := range append(p.failed, p.queue.failEntries(p.err)...) {
-		b.notifyWriters()
-	}
-	p.failed = nil
 }
 
-// drain makes later appends fail with refusal, and waits for the earlier ones. The log fails if they do not fit.
-func (p *pipeline) drain(t *task.Task, refusal error) {
-	p.queue.refuseEntries(cmp.Or(p.err, refusal))
-	end, _ := p.queue.sealOpenBatch() // The error is the refusal.
+// resume submits the batches of a failed and idle pipeline again.
+func (p *pipeline) resume() {
+	p.err, p.submitted = nil, p.queue.getDurable()
+	p.queue.clearFailure()
 	p.submitBatches()
-	t.WaitUntil(&p.progress, func() bool { return p.isIdle() && p.eraseStart == noOffset })
-	if p.queue.getDurable() < end {
-		_ = p.fail(errFull) // The caller reads p.err.
+}
+
+// waitForFittingBatches returns once the entries so far are durable, or the others wait for a checkpoint.
+func (p *pipeline) waitForFittingBatches(t *task.Task) error {
+	end := p.queue.sealOpenBatch()
+	p.submitBatches()
+	t.WaitUntil(&p.progress, func() bool {
+		return p.queue.getDurable() >= end || p.isIdle() && p.eraseStart == noOffset
+	})
+	return p.err
+}
+
+// drain makes later appends fail with refusal, and waits until no batch is in flight. It fails if one is left.
+func (p *pipeline) drain(t *task.Task, refusal error) error {
+	p.queue.setRefusal(refusal)
+	if err := p.waitForFittingBatches(t); err != nil {
+		return err
 	}
+	if p.queue.getDurable() < p.queue.sealOpenBatch() {
+		return errFull
+	}
+	return nil
 }
 
 func (p *pipeline) waitUntilDurable(t *task.Task, end Offset) error {

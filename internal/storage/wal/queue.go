@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,8 @@ type queue struct {
 	// These change under the mutex, and may be read without it.
 	durable     atomic.Uint64
 	isCongested atomic.Bool
-	// failure ends all entries that are not durable. It is set once no batch is in flight.
+	// failure is the result of all entries that are not durable. While it is set, no batch is in flight,
+	// and no batch refers to a writer's payload.
 	failure atomic.Pointer[error]
 
 	mutex cpu.SpinMutex
@@ -80,6 +82,10 @@ func (q *queue) addEntry(w *Writer, data, payload []byte, payloadChecksum uint64
 	}
 	q.open.addEntry(data, payload, payloadChecksum)
 	w.lastBatch, w.lastOffset = q.open, q.end
+	if failure := q.failure.Load(); failure != nil {
+		q.open.copyPayloads()
+		return q.end, *failure
+	}
 	if isAwaited {
 		q.open.addWriter(w)
 	}
@@ -90,6 +96,9 @@ func (q *queue) addEntry(w *Writer, data, payload []byte, payloadChecksum uint64
 func (q *queue) awaitLastBatch(w *Writer) (isPending bool, err error) {
 	q.mutex.Lock()
 	defer q.wakePipelineAndUnlock()
+	if failure := q.failure.Load(); failure != nil {
+		return false, *failure
+	}
 	if q.refusal != nil || w.lastOffset < q.getDurable() {
 		return false, q.refusal
 	}
@@ -142,11 +151,11 @@ func (q *queue) sealLocked() {
 }
 
 // sealOpenBatch returns the offset that follows all entries so far.
-func (q *queue) sealOpenBatch() (Offset, error) {
+func (q *queue) sealOpenBatch() Offset {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.sealLocked()
-	return q.end, q.refusal
+	return q.end
 }
 
 // takeBatch returns the next batch that is due, unless it ends after limit.
@@ -178,23 +187,37 @@ func (q *queue) releaseBatch(b *batch) {
 	}
 }
 
-// refuseEntries makes later appends fail with err. The earlier ones are sealed.
-func (q *queue) refuseEntries(err error) {
+// setRefusal makes later appends fail with err, and drops their entries.
+func (q *queue) setRefusal(err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.refusal = err
-	q.sealLocked()
 	q.updateCongestionLocked()
 }
 
-// failEntries follows refuseEntries. It returns the batches that were never submitted.
-func (q *queue) failEntries(err error) []*batch {
+// setFailure takes back the unwritten batches, which precede all others, and reports err to the writers.
+func (q *queue) setFailure(unwritten []*batch, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.failure.Store(&err)
-	batches := q.sealed.Items()
+	q.sealLocked()
+	batches := slices.Concat(unwritten, q.sealed.Items())
 	q.sealed = fifo.Queue[*batch]{}
-	return batches
+	q.sealed.PushAll(batches)
+	for _, b := range batches {
+		b.copyPayloads()
+	}
+	q.failure.Store(&err)
+	for _, b := range batches {
+		b.notifyWriters()
+	}
+	q.updateCongestionLocked()
+}
+
+func (q *queue) clearFailure() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.failure.Store(nil)
+	q.updateCongestionLocked()
 }
 
 // setHistory describes an idle log with h, which ends at end. refusal is nil if that log is writable.
@@ -221,7 +244,7 @@ func (q *queue) waitForRoom(added roomWaiter) {
 }
 
 func (q *queue) updateCongestionLocked() {
-	isCongested := q.refusal == nil && q.getFreeBytes() < q.size/4
+	isCongested := q.refusal == nil && q.failure.Load() == nil && q.getFreeBytes() < q.size/4
 	if isCongested != q.isCongested.Load() {
 		q.isCongested.Store(isCongested)
 	}

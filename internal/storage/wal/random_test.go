@@ -44,7 +44,11 @@ func (h *history) appendEntry(w *Writer) {
 		return
 	}
 	e, count := h.newEntry(h.random.IntN(60), 0), len(h.entries)+1
-	done := func(err error) { h.markDurable(count, err) }
+	var payload []byte
+	done := func(err error) {
+		clear(payload)
+		h.markDurable(count, err)
+	}
 	switch h.random.IntN(8) {
 	case 0, 1:
 		done = nil
@@ -56,7 +60,8 @@ func (h *history) appendEntry(w *Writer) {
 	if h.log.queue.getRefusal() != nil {
 		return
 	}
-	e.offset = w.Append(e.data, e.payload, done)
+	payload = slices.Clone(e.payload)
+	e.offset = w.Append(e.data, payload, done)
 	h.entries = append(h.entries, e)
 	if done == nil && h.random.IntN(3) == 0 {
 		w.Flush(func(err error) { h.markDurable(count, err) })
@@ -117,6 +122,8 @@ func (h *history) runSteps() (operations []*operation) {
 			operations = append(operations, h.startTask(h.erase))
 		case choice < 13:
 			operations = append(operations, h.startTask(h.flush))
+		case choice < 18:
+			operations = append(operations, h.startTask(h.log.Retry))
 		default:
 			w := h.writers[h.random.IntN(writerCount)]
 			w.executor.Post(func() { h.appendEntry(w) })
@@ -204,7 +211,7 @@ func (h *history) restart() {
 	h.requireSuccess(h.log.Start)
 }
 
-// TestRandomHistories wraps a small ring under concurrent appends, checkpoints, mirror changes and erasures.
+// TestRandomHistories wraps a small ring under concurrent appends, checkpoints, mirror changes, erasures and retries.
 // Each process ends at a random step. Some have write errors, and some leave a damaged file beside its mirror.
 func TestRandomHistories(t *testing.T) {
 	for seed := range *seedCount {
@@ -214,9 +221,9 @@ func TestRandomHistories(t *testing.T) {
 			f.hasVolatile = seed%2 == 0
 			h := &history{fixture: f, minStart: f.log.GetStart(), maxStart: f.log.GetStart()}
 			for range 12 {
-				hasErrors := h.random.IntN(5) == 0
+				hasErrors := h.random.IntN(3) == 0
 				if hasErrors {
-					h.disk.Faults = world.DiskFaults{WriteErrorRate: 0.01, SyncErrorRate: 0.01}
+					h.disk.Faults = world.DiskFaults{WriteErrorRate: 0.03, SyncErrorRate: 0.03}
 				}
 				maxDelay := time.Duration(h.random.IntN(20)) * time.Millisecond
 				h.disk.Faults.ExtraDelay = world.Delay{SpikeRate: 0.1, SpikeMax: maxDelay}

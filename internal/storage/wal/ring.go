@@ -62,6 +62,21 @@ func (r *ring) transfer(t *task.Task, kind store.Kind, fileIndex int, offset Off
 	return nil
 }
 
+// copyRange durably copies offsets from the other file to the file with the index target.
+func (r *ring) copyRange(t *task.Task, target int, offsets offsetRange) error {
+	buffer := bufferpool.AllocateAligned(int(min(offsets.end-offsets.start, stepSize)))
+	for offset := offsets.start; offset < offsets.end; offset += stepSize {
+		step := buffer[:min(offsets.end-offset, stepSize)]
+		if err := r.transfer(t, store.Read, 1-target, offset, step); err != nil {
+			return err
+		}
+		if err := r.transfer(t, store.Write, target, offset, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *ring) writeHeader(t *task.Task, fileIndex int, slot int64, content []byte) error {
 	write := &store.Op{Kind: store.Write, Offset: slot * block.Size, Data: content, IsDurable: true}
 	return r.runOp(t, fileIndex, write)

@@ -2,7 +2,10 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -21,8 +24,8 @@ type scanner struct {
 	entries []Entry
 
 	// damage describes the first loss.
-	damage        error
-	missingRanges [fileCount][]offsetRange
+	damage  error
+	defects [fileCount]fileDefects
 }
 
 // newScanner takes the newest header, and that of each file.
@@ -48,6 +51,7 @@ func (s *scanner) scanBatches(t *task.Task, visit func(Entry)) Offset {
 		s.damage = cmp.Or(s.damage, s.checkEnd(t, offset))
 		next, isGap := s.findBatchAfterGap(t, offset)
 		if !isGap {
+			s.collectUnreadableBlocks(offset)
 			return offset
 		}
 		s.damage = cmp.Or(s.damage, fmt.Errorf("the batch at offset %d is lost, and later ones are durable", offset))
@@ -92,29 +96,38 @@ func (s *scanner) isSuccessor(h, previous batchHeader) bool {
 }
 
 func (s *scanner) addMissingRange(fileIndex int, added offsetRange) {
-	ranges := s.missingRanges[fileIndex]
+	ranges := s.defects[fileIndex].missing
 	if last := len(ranges) - 1; last >= 0 && ranges[last].end == added.start {
 		ranges[last].end = added.end
 		return
 	}
-	s.missingRanges[fileIndex] = append(ranges, added)
+	s.defects[fileIndex].missing = append(ranges, added)
+}
+
+// collectUnreadableBlocks covers the free space, which starts at end.
+func (s *scanner) collectUnreadableBlocks(end Offset) {
+	for _, r := range s.readers {
+		offsets := slices.Sorted(maps.Keys(r.readErrors))
+		s.defects[r.fileIndex].unreadable = slices.DeleteFunc(offsets, func(offset Offset) bool {
+			return offset < end || offset >= s.header.start+Offset(s.header.size)
+		})
+	}
 }
 
 // checkEnd returns an error if the header, a lost file or a read error keeps end from being the log's end.
 func (s *scanner) checkEnd(t *task.Task, end Offset) error {
-	if end < s.header.durable && !faultpoint.IsActive("log-ignores-header-position") {
-		return fmt.Errorf("the batch at offset %d is lost, and the log was durable up to %d", end, s.header.durable)
+	var readErrors []error
+	for _, r := range s.readers {
+		readErrors = append(readErrors, r.checkReadable(t, end, s.header))
 	}
-	if s.header.isStopped || faultpoint.IsActive("log-ends-at-unreadable-batch") {
+	if end < s.header.durable && !faultpoint.IsActive("log-ignores-header-position") {
+		err := fmt.Errorf("the batch at offset %d is lost, and the log was durable up to %d", end, s.header.durable)
+		return errors.Join(err, errors.Join(readErrors...))
+	}
+	if s.header.isStopped || slices.Contains(readErrors, nil) || faultpoint.IsActive("log-ends-at-unreadable-batch") {
 		return nil
 	}
-	var err error
-	for _, r := range s.readers {
-		if err = r.checkReadable(t, end, s.header); err == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("the batches from offset %d on may be lost: %w", end, err)
+	return fmt.Errorf("the batches from offset %d on may be lost: %w", end, errors.Join(readErrors...))
 }
 
 // findBatchAfterGap returns the first valid batch after missing, if any batch declares missing durable.

@@ -24,7 +24,7 @@ type Writer struct {
 	onProgress    func()
 }
 
-// waiter waits for the batch at offset, unless the log has refused it with err.
+// waiter waits for the batch at offset, unless err was known at once.
 type waiter struct {
 	offset Offset
 	err    error
@@ -41,7 +41,7 @@ func (l *Log) NewWriter(executor eventloop.Executor) *Writer {
 // Append adds an entry, and returns the offset of its batch. It copies data. payload is empty or whole aligned blocks,
 // and must stay unchanged until done. The total length must not exceed Log.GetMaxEntrySize.
 //
-// done runs once the entry and all earlier ones are durable. After an error the entry may or may not be in the log.
+// done runs once the entry and all earlier ones are durable. After a write error, Log.Retry still writes the entry.
 // An entry without done is lazy: it joins a later batch, or follows within 10 ms. It must have no payload.
 //
 // On a full ring the entry waits for a checkpoint: see HasRoom.
@@ -74,11 +74,10 @@ func (w *Writer) addWaiter(added waiter, isFinished bool) {
 }
 
 func (w *Writer) finishWaiters() {
-	failure := w.queue.failure.Load() // The durable offset does not change after a failure.
-	durable := w.queue.getDurable()
 	for w.waiters.Len() > 0 {
 		next := w.waiters.Peek()
-		if next.err == nil && next.offset >= durable {
+		if next.err == nil && next.offset >= w.queue.getDurable() {
+			failure := w.queue.failure.Load()
 			if failure == nil {
 				return
 			}

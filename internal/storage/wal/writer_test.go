@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -155,10 +156,10 @@ func TestWriteErrorEndsLaterEntries(t *testing.T) {
 	require.Len(t, f.errors, 1)
 	require.False(t, slow.isDone, "the disk may still read the payload")
 
-	refused := f.startAppend(f.newEntry(40, 1))
-	flush := f.startWriterFlush(1)
-	f.waitUntil("the last entry", func() bool { return refused.isDone })
-	for _, err := range []error{failing.err, written.err, slow.err, refused.err, flush.err, f.runTask(f.log.Start)} {
+	later := f.startAppend(f.newEntry(40, 1))
+	f.waitUntil("the last entry", func() bool { return later.isDone })
+	flush := f.startWriterFlush(0)
+	for _, err := range []error{failing.err, written.err, slow.err, later.err, flush.err, f.runTask(f.log.Start)} {
 		require.ErrorIs(t, err, unix.EIO)
 	}
 	require.Equal(t, failing.offset, f.log.GetDurable().Offset)
@@ -166,6 +167,44 @@ func TestWriteErrorEndsLaterEntries(t *testing.T) {
 	f.requireSuccess(f.log.Close)
 	f.requireOpen(Intact)
 	f.requireEntries(durable, f.found[:1])
+}
+
+func TestRetryWritesAllEntries(t *testing.T) {
+	f := newFixture(t, 1)
+	f.setMirrored(true)
+	entries := f.appendBatches(1, 1)
+	f.disk.Faults.WriteErrorRate = 1
+	for range 2 {
+		e := f.newEntry(40, 2)
+		borrowed := *e
+		borrowed.payload = slices.Clone(e.payload)
+		f.startAppend(&borrowed)
+		f.waitUntil("the entry", func() bool { return borrowed.isDone })
+		require.ErrorIs(t, borrowed.err, unix.EIO)
+		clear(borrowed.payload)
+		e.offset = borrowed.offset
+		entries = append(entries, e, f.appendLazily())
+		require.ErrorIs(t, f.runTask(f.log.Retry), unix.EIO)
+	}
+	f.disk.Faults.WriteErrorRate = 0
+	f.requireSuccess(f.log.Retry)
+	require.Greater(t, f.log.GetDurable().Offset, entries[4].offset)
+	entries = append(entries, f.appendBatches(1, 1)...)
+	f.losePower()
+	f.disk.RemoveFile(testPath)
+	f.requireRestart(entries...)
+}
+
+func TestStartMayBeRepeatedAfterError(t *testing.T) {
+	f := newFixture(t, 1)
+	entries := f.appendBatches(1, 1)
+	f.requireOpen(Intact)
+	f.disk.Faults.WriteErrorRate = 1
+	require.ErrorIs(t, f.runTask(f.log.Start), unix.EIO)
+	f.disk.Faults.WriteErrorRate = 0
+	require.ErrorIs(t, f.runTask(f.log.Retry), ErrNotStarted)
+	f.requireSuccess(f.log.Start)
+	f.requireRestart(append(entries, f.appendBatches(1, 1)...)...)
 }
 
 func TestAppendNeedsWritableLog(t *testing.T) {
@@ -183,6 +222,7 @@ func TestCloseOfFullRing(t *testing.T) {
 	f := newFixture(t, 1)
 	entries := f.appendBatches(16, 3)
 	waiting := f.startAppend(f.newEntry(40, 3))
+	require.ErrorIs(t, f.runTask(f.log.Start), errFull)
 	require.ErrorIs(t, f.runTask(f.log.Close), errFull)
 	f.waitUntil("the entry", func() bool { return waiting.isDone })
 	require.ErrorIs(t, waiting.err, errFull)
