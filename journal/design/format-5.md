@@ -29,7 +29,9 @@ Package `replica` encodes them. Each has a kind, flags, a volume ID, a write pos
 | `close` | Every replicating node has the writes in a range of positions. With the flag `dirty`, only this one has | The table takes their checksums, and `bad` ends |
 | `settlement` | A record that is closed from the start: a decision of table B, a repair or a resync's copy. Flags `bad` and `dirty` | The same, and the blocks' earlier records end |
 | `clean` | The peer has these blocks | They leave the dirty set |
+| `hole` | The blocks are holes on both nodes | A missing checksum becomes that of zeros |
 | `advance` | A new series of positions starts | Raises the position |
+| `condition` | The replica's condition changes | One that needs a full comparison makes every block dirty, and ends the open records |
 
 **The table is table B's previous checksum E.** It never has the checksum of a block's newest open record, so no write looks E up, and no
 record stores it. The table takes a checksum when the record is closed in memory, which may precede the close entry. After a power loss
@@ -89,12 +91,13 @@ A write that fails, or whose link ends, stays open: `Abandon`. It is repeated un
 | Methods | Job |
 |---|---|
 | `Store.Open`, `Start`, `Checkpoint`, `SetMirrored`, `GetLogPosition`, `Close` | The node's log |
-| `Create`, `Open`, `Grow`, `Close` | Life cycle. `Open` syncs the image and replays the log in memory |
-| `HasRoom`, `WaitForRoom`, `Append`, `Apply`, `CloseRecord`, `CloseThrough`, `Abandon`, `Sync` | Guests' writes |
-| `Read`, `ReadUnchecked`, `Examine`, `MapData` | Reads. `Examine` gives the input of tables B and C |
+| `Create`, `Open`, `Resize`, `Checkpoint`, `Close` | Life cycle. `Open` syncs the image and replays the log in memory |
+| `HasRoom`, `MakeRoom`, `Append`, `Write.Apply`, `CloseRecord`, `CloseThrough`, `Abandon`, `Sync` | Guests' writes |
+| `StartRead`, `Examine`, `Screen`, `MapData` | Reads. `Examine` gives the input of tables B and C |
 | `Settle` | Executes a decision: writes the image durably if it must change, and then appends a settlement |
-| `GetSummary`, `Join`, `Advance` | A connection: positions, condition, open records and the dirty set; adoption; a new series |
-| `ClearDirty`, `SetCondition`, `UpdateHeader` | A resync's progress, and the header |
+| `GetSummary`, `Adopt`, `Advance` | A connection: positions, condition, open records and the dirty set; adoption; a new series |
+| `GetSets`, `ClearDirty`, `SetCondition` | A resync's progress |
+| `Image` | A type of its own: opening, allocation, unchecked reads, slow sectors |
 
 Table B settles the target first and the source second, so both have the bytes before either closes. Any condition but `Current` makes the whole volume dirty,
 except `Outdated`, whose differences the peer's dirty set has.
@@ -105,10 +108,16 @@ except `Outdated`, whose differences the peer's dirty set has.
 |---|---|
 | Payloads | A `record` with the log entry's payload. `Apply` chooses the path, and `Write.IsClosed` tells the reply. Pending payloads hold `ReplayOffset` back like open records. A write-back is synced before its record leaves |
 | The witness's position | `Store.GetLogPosition` after `Sync`. It includes the run's ID |
-| Tokens and save IDs | Header fields, and an entry kind with an opaque body. A claim is one entry with volume ID 0, which lists a position for each volume, and which the replay hands to each |
+| Tokens and save IDs | One opaque `block.AttachmentValue` with its position in the header and the summary, and an entry kind for it. The higher position wins an adoption. A claim needs no entry that spans volumes, since the claimant repeats it |
 | Backups | An entry kind that starts a set, and `State.Changed`, which closes and settlements mark |
 | One degraded volume | `Outdated` in its own header, and a header field for the peer's condition. The close entry's flag `dirty` is already per volume |
 | Erasing a deleted volume | A checkpoint, and `wal.Log.EraseRetired` |
 | 200 volumes at 100,000 writes/s | An entry of a 4 KiB write has under 50 bytes. A checkpoint costs two writes for each volume. If one ring is the limit, a `Store` per shard needs only a header field |
 
 A reader refuses an unknown entry kind or flag.
+
+## Cost
+
+`go test -run '^$' -bench Write ./internal/storage/replica` measures a replica and the log without system calls: a record, a batch of its
+own, the image write, the close entry, the table, and a share of the checkpoints. On a busy 32-vCPU AMD EPYC VM, one run gave 1.6 µs for each write
+with 1 volume, 1.5 with 40 and 1.8 with 200, and no allocation.

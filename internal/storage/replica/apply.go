@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/volumestate"
+	"twindisk/internal/storage/wal"
+)
+
+// This file gives each entry its effect, both when it is appended and when it is replayed.
+// A checkpoint may already include later entries, so each effect must bear repeating in the log's order.
+
+// logEntry adds e to the log, and returns the offset of its batch. Without done it is lazy.
+func (r *Replica) logEntry(e *entry, done func(error)) wal.Offset {
+	e.volumeID, e.peerPosition = r.volumeID, r.peerPosition
+	r.encoded = e.appendTo(r.encoded[:0])
+	r.lastOffset = r.writer.Append(r.encoded, nil, done)
+	return r.lastOffset
+}
+
+// commitEntry adds e lazily to the log, and applies it.
+func (r *Replica) commitEntry(e entry) { r.applyEntry(&e, r.logEntry(&e, nil)) }
+
+// applyEntry retains the sums of a record. offset is that of the batch of e.
+func (r *Replica) applyEntry(e *entry, offset wal.Offset) {
+	r.position, r.peerPosition = max(r.position, e.position), max(r.peerPosition, e.peerPosition)
+	record := Record{Position: e.position, Blocks: e.blocks, Sums: e.sums}
+	switch e.kind {
+	case kindRecord:
+		r.open.insert(openRecord{Record: record, isAdopted: e.flags&flagAdopted != 0, offset: offset}, r.supersedeRecord)
+	case kindClose:
+		last := e.position + Position(e.blocks.Count) - 1
+		r.open.removeBetween(e.position, last, func(closed Record) { r.storeResult(closed, e.flags) })
+	case kindSettlement:
+		r.closeBlocks(record, e.flags)
+	case kindClean:
+		r.state.Dirty.Remove(e.blocks)
+	case kindHole:
+		r.state.Table.FillUnknown(e.blocks.First, e.blocks.Count)
+		r.state.Bad.Remove(e.blocks)
+	case kindCondition:
+		r.applyCondition(volumestate.Condition(e.flags))
+	case kindAdvance:
+	}
+}
+
+// supersedeRecord makes the sums of older the previous ones of newer. A repeated write keeps the
+// previous sum of its first attempt, since that may never have reached the image.
+func (r *Replica) supersedeRecord(older, newer Record) {
+	if len(older.Sums) == 0 && len(newer.Sums) == 0 {
+		return
+	}
+	for index := older.Blocks.First; index < older.Blocks.End(); index++ {
+		if sum := older.GetSum(index); sum != newer.GetSum(index) {
+			r.state.Table.Set(index, []checksum.Sum{sum})
+		}
+	}
+}
+
+// closeBlocks makes the sums of record the expected ones, which ends the earlier records of its blocks.
+func (r *Replica) closeBlocks(record Record, flags entryFlags) {
+	if !faultpoint.IsActive("close-keeps-earlier-records") {
+		r.open.removeUpTo(record.Position, record.Blocks, func(Record) {})
+	}
+	r.storeResult(record, flags)
+}
+
+func (r *Replica) storeResult(record Record, flags entryFlags) {
+	r.storeSums(record)
+	if flags&flagBad != 0 {
+		r.state.Bad.Add(record.Blocks)
+	} else if !r.state.Bad.IsEmpty() {
+		r.state.Bad.Remove(record.Blocks)
+	}
+	if flags&flagDirty != 0 && !faultpoint.IsActive("sole-write-not-dirty") {
+		r.state.Dirty.Add(record.Blocks)
+	}
+}
+
+// storeSums gives the table the sums of record, except where one is checksum.Lost.
+func (r *Replica) storeSums(record Record) {
+	table, first := r.state.Table, record.Blocks.First
+	if len(record.Sums) == 0 {
+		table.Fill(first, record.Blocks.Count, checksum.Zero)
+		return
+	}
+	if !slices.Contains(record.Sums, checksum.Lost) {
+		table.Set(first, record.Sums)
+		return
+	}
+	for offset, sum := range record.Sums {
+		if sum != checksum.Lost {
+			table.Set(first+int64(offset), record.Sums[offset:offset+1])
+		}
+	}
+}
+
+// NeedsFullComparison reports that no dirty set describes how a replica in condition differs from its peer.
+func NeedsFullComparison(condition volumestate.Condition) bool {
+	return condition != volumestate.Current && condition != volumestate.Outdated
+}
+
+func (r *Replica) applyCondition(condition volumestate.Condition) {
+	r.state.Condition = condition
+	r.condition.Store(uint32(condition))
+	if NeedsFullComparison(condition) {
+		// The image need not be the one that those writes were changing, so no content may pass as torn.
+		r.open.removeBetween(1, math.MaxUint64, r.storeSums)
+		r.state.Dirty.Add(rangeset.Range{Count: r.state.GetBlockCount()})
+	}
+}

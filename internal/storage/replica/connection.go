@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/storage/volumestate"
+)
+
+// Summary is what a replica tells its peer when they connect.
+type Summary struct {
+	Condition volumestate.Condition
+	// Position is the replica's highest one, and PeerPosition the highest that its peer has held durably.
+	Position, PeerPosition Position
+	// Open holds the open records, in the order of their positions.
+	Open  []Record
+	Dirty rangeset.Set
+}
+
+// IsRolledBack reports that the replica of s lacks records that it had made durable, according to peer.
+func (s *Summary) IsRolledBack(peer *Summary) bool {
+	return s.Condition == volumestate.Current && s.Position < peer.PeerPosition && !faultpoint.IsActive("ignore-peer-position")
+}
+
+// CollectDifferences returns the blocks in which the replica of s may differ from its peer's.
+func (s *Summary) CollectDifferences() *rangeset.Set {
+	differences := s.Dirty.Clone()
+	for _, record := range s.Open {
+		differences.Add(record.Blocks)
+	}
+	return differences
+}
+
+// GetSummary returns a summary whose position is durable. Only writes without the peer may be pending.
+func (r *Replica) GetSummary(t *task.Task) (Summary, error) {
+	if r.state.Condition != volumestate.Current { // It may be an assumed one.
+		if _, err := r.Checkpoint(t); err != nil {
+			return Summary{}, err
+		}
+	}
+	summary := Summary{Condition: r.state.Condition, Position: r.position, PeerPosition: r.peerPosition, Dirty: *r.state.Dirty.Clone()}
+	for _, found := range r.open.records {
+		summary.Open = append(summary.Open, found.Record)
+	}
+	return summary, r.Advance(t, r.position)
+}
+
+// Adopt takes the records that only the peer's log has as open ones. Both replicas are current, on listed nodes.
+// The peer has closed only records that this replica has, so its open ones are all that can be missing.
+func (r *Replica) Adopt(t *task.Task, peer *Summary) error {
+	ownPosition := r.position
+	for _, record := range peer.Open {
+		if record.Position <= ownPosition || faultpoint.IsActive("skip-adoption") {
+			continue
+		}
+		if !r.isValid(record) {
+			return fmt.Errorf("the peer has a record with %d checksums for %d blocks at block %d, in a volume of %d blocks",
+				len(record.Sums), record.Blocks.Count, record.Blocks.First, r.blockCount)
+		}
+		if record.Position > r.position { // A checkpoint or a crash must not separate the parts of one record.
+			if err := r.MakeRoom(t); err != nil {
+				return err
+			}
+		}
+		r.commitEntry(entry{kind: kindRecord, flags: flagAdopted, position: record.Position, blocks: record.Blocks, sums: slices.Clone(record.Sums)})
+		r.needsFlush = true
+	}
+	return nil
+}
+
+func (r *Replica) isValid(record Record) bool {
+	blocks := record.Blocks
+	return blocks.First >= 0 && blocks.Count > 0 && blocks.Count <= r.blockCount-blocks.First &&
+		(len(record.Sums) == 0 || int64(len(record.Sums)) == blocks.Count && blocks.Count <= MaxWriteBlockCount)
+}
+
+// NotePeerPosition records that the peer durably holds position. The next entry stores that.
+func (r *Replica) NotePeerPosition(position Position) { r.peerPosition = max(r.peerPosition, position) }
+
+// Advance durably makes later writes use positions above position.
+func (r *Replica) Advance(t *task.Task, position Position) error {
+	r.commitEntry(entry{kind: kindAdvance, position: position})
+	return r.syncLog(t)
+}
+
+// SetCondition durably changes the condition. If that needs a full comparison, the whole volume becomes dirty. No write may be pending.
+func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) error {
+	r.commitEntry(entry{kind: kindCondition, flags: entryFlags(condition)})
+	return r.syncLog(t)
+}
+
+// ClearDirty records that both nodes durably have the same result for blocks. A crash may undo it, which only repeats the comparison.
+func (r *Replica) ClearDirty(blocks rangeset.Range) {
+	if r.state.Dirty.Overlaps(blocks) {
+		r.commitIfRoom(entry{kind: kindClean, blocks: blocks})
+	}
+}
+
+// AcceptHole records that blocks are a hole on every replicating node, so a missing checksum is that of zeros. A crash may undo it.
+func (r *Replica) AcceptHole(blocks rangeset.Range) {
+	if r.state.Table.HasUnknown(blocks.First, blocks.Count) || r.state.Bad.Overlaps(blocks) {
+		r.commitIfRoom(entry{kind: kindHole, blocks: blocks})
+	}
+}
+
+func (r *Replica) commitIfRoom(e entry) {
+	if r.writer.HasRoom() && r.store.GetFailure() == nil {
+		r.commitEntry(e)
+	} else {
+		r.applyEntry(&e, 0) // The next checkpoint stores it.
+	}
+}
+
+// Sets holds a replica's block sets. The caller must not change them, nor use them after a wait.
+type Sets struct {
+	// Dirty holds the blocks that the peer may lack, Open those whose newest record is open and not pending,
+	// and Bad those of which no node had a good copy.
+	Dirty, Open, Bad *rangeset.Set
+}
+
+// GetSets returns the replica's block sets.
+func (r *Replica) GetSets() Sets {
+	return Sets{Dirty: &r.state.Dirty, Open: &r.open.blocks, Bad: &r.state.Bad}
+}

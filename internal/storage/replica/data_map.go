@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/datamap"
+)
+
+// MapData lists the blocks that the image, the table or an open record says may hold data. It extends a truncated image.
+func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
+	hasUnknownSums := r.state.Table.HasUnknown(blocks.First, blocks.Count)
+	if err := r.Image.SyncUnconfirmed(t); err != nil { // A power loss must not fill a hole again.
+		return datamap.Map{}, err
+	}
+	dataMap, err := r.Image.MapAllocated(t, blocks)
+	if err != nil {
+		return dataMap, err
+	}
+	dataMap.HasUnknownSums = hasUnknownSums
+	// Data up to the end of the map shows that the image goes on.
+	if last := len(dataMap.Ranges) - 1; last < 0 || dataMap.Ranges[last].End() < dataMap.End || dataMap.End == r.blockCount {
+		dataMap.Missing, err = r.restoreSize(t)
+		if err != nil {
+			return dataMap, err
+		}
+	}
+	dataMap.AddChecksums(t, blocks.First, r.state.Table)
+	dataMap.AddBlocks(blocks.First, r.open.blocks.Clone())
+	return dataMap, nil
+}
+
+// restoreSize extends a truncated image, and returns the blocks that were missing.
+func (r *Replica) restoreSize(t *task.Task) (missing rangeset.Range, err error) {
+	blockCount, image := r.blockCount, &r.Image
+	if size, err := image.GetSize(t); err != nil || size >= blockCount*block.Size {
+		return missing, err
+	}
+	previousSize, err := image.extend(t, blockCount, blockCount, false)
+	if err != nil || previousSize >= blockCount*block.Size {
+		return missing, err
+	}
+	if image.IsThick {
+		// A write beyond a truncation leaves a hole too. After an error the refill goes on, which may need less space.
+		_ = r.store.countDiskError(image.Path, image.Reserve(t, 0, blockCount*block.Size))
+	}
+	return rangeset.Between(previousSize/block.Size, blockCount), nil
+}
+
+// ScrubTable compares both files of the checksum table for the segments that start within blocks, and rewrites a bad copy.
+func (r *Replica) ScrubTable(t *task.Task, blocks rangeset.Range) {
+	const segmentBlocks = checksum.SegmentBlockCount
+	if first := (blocks.First + segmentBlocks - 1) / segmentBlocks * segmentBlocks; first < blocks.End() {
+		if err := t.AwaitError(func(done func(error)) { r.state.Table.Scrub(first, blocks.End()-first, done) }); err != nil {
+			r.store.options.Logger.Warn("cannot repair a copy of the checksum table", "path", r.Image.Path, "error", err)
+		}
+	}
+}

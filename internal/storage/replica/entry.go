@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/volumestate"
+)
+
+// entryKind is the first byte of an entry in the log. docs/format.md describes each.
+type entryKind uint8
+
+const (
+	kindRecord entryKind = iota + 1
+	kindClose
+	kindSettlement
+	kindClean
+	kindAdvance
+	// kindCondition has the new volumestate.Condition in place of flags.
+	kindCondition
+	kindHole
+)
+
+type entryFlags uint8
+
+const (
+	// flagAdopted marks a record from the peer's log.
+	flagAdopted entryFlags = 1 << iota
+	// flagDirty marks a close or a settlement that the peer does not get.
+	flagDirty
+	// flagBad marks a settlement of blocks without a good copy.
+	flagBad
+)
+
+var allowedFlags = map[entryKind]entryFlags{
+	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad, kindClean: 0, kindAdvance: 0, kindHole: 0,
+}
+
+const (
+	entryHeaderSize = 42
+	sumSize         = 4
+	// maxBlockCount is the size of the largest volume.
+	maxBlockCount = 1 << 32
+)
+
+// entry is one change of a replica.
+type entry struct {
+	kind                   entryKind
+	flags                  entryFlags
+	volumeID               uint64
+	position, peerPosition Position
+	// blocks is that of a record, a settlement, a clean or a hole. A close ends the blocks.Count positions from position.
+	blocks rangeset.Range
+	// sums has a checksum for each block of a record or a settlement, unless all are zeros.
+	sums []checksum.Sum
+}
+
+func (e *entry) appendTo(data []byte) []byte {
+	data = append(data, byte(e.kind), byte(e.flags))
+	data = binary.LittleEndian.AppendUint64(data, e.volumeID)
+	data = binary.LittleEndian.AppendUint64(data, uint64(e.position))
+	data = binary.LittleEndian.AppendUint64(data, uint64(e.peerPosition))
+	data = binary.LittleEndian.AppendUint64(data, uint64(e.blocks.First))
+	data = binary.LittleEndian.AppendUint64(data, uint64(e.blocks.Count))
+	for _, sum := range e.sums {
+		data = binary.LittleEndian.AppendUint32(data, uint32(sum))
+	}
+	return data
+}
+
+// decodeEntry parses and validates a result of appendTo. It does not retain data.
+func decodeEntry(data []byte) (entry, error) {
+	if len(data) < entryHeaderSize || (len(data)-entryHeaderSize)%sumSize != 0 {
+		return entry{}, fmt.Errorf("a log entry has the invalid length %d", len(data))
+	}
+	first, count := binary.LittleEndian.Uint64(data[26:]), binary.LittleEndian.Uint64(data[34:])
+	e := entry{
+		kind: entryKind(data[0]), flags: entryFlags(data[1]), volumeID: binary.LittleEndian.Uint64(data[2:]),
+		position: Position(binary.LittleEndian.Uint64(data[10:])), peerPosition: Position(binary.LittleEndian.Uint64(data[18:])),
+		blocks: rangeset.Range{First: int64(first), Count: int64(count)},
+	}
+	for encoded := data[entryHeaderSize:]; len(encoded) > 0; encoded = encoded[sumSize:] {
+		e.sums = append(e.sums, checksum.Sum(binary.LittleEndian.Uint32(encoded)))
+	}
+	if first > maxBlockCount || count > maxBlockCount-first || !e.isWellFormed() {
+		return entry{}, fmt.Errorf("unknown log entry of kind %d with flags %#x, %d blocks from %d and %d checksums",
+			e.kind, e.flags, count, first, len(e.sums))
+	}
+	return e, nil
+}
+
+func (e *entry) isWellFormed() bool {
+	if e.kind == kindCondition {
+		return volumestate.Condition(e.flags) <= volumestate.ImageReplaced && len(e.sums) == 0
+	}
+	allowed, isKnown := allowedFlags[e.kind]
+	mayHaveSums := e.kind == kindRecord || e.kind == kindSettlement
+	return isKnown && e.flags&^allowed == 0 && (len(e.sums) == 0 || mayHaveSums && int64(len(e.sums)) == e.blocks.Count)
+}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/volumestate"
+	"twindisk/internal/storage/wal"
+)
+
+// This file creates, loads, resizes and closes a replica.
+
+// Layout describes a volume.
+type Layout struct {
+	SizeBytes int64
+	// IsSparse means that the checksums of a range are allocated only before its first write.
+	IsSparse bool
+}
+
+// Create durably replaces the metadata by that of a new replica in condition, and extends the image. With erase
+// the volume reads as zeros. Otherwise the image keeps its bytes, whose checksums are unknown.
+func (r *Replica) Create(t *task.Task, layout Layout, condition volumestate.Condition, erase bool) error {
+	return r.load(t, func(t *task.Task, tableID uint64) error {
+		if err := r.createState(t, layout, tableID); err != nil {
+			return err
+		}
+		if _, err := r.Image.extend(t, 0, r.blockCount, erase); err != nil {
+			return err
+		}
+		if !erase {
+			r.state.Table.Fill(0, r.blockCount, checksum.Unknown)
+		}
+		r.applyCondition(condition)
+		_, err := r.Checkpoint(t)
+		return err
+	})
+}
+
+func (r *Replica) createState(t *task.Task, layout Layout, tableID uint64) (err error) {
+	r.blockCount = layout.SizeBytes / block.Size
+	initial := volumestate.Initial{BlockCount: r.blockCount, IsSparse: layout.IsSparse, TableID: tableID}
+	r.state, err = volumestate.Create(t, r.store.GetStateOptions(r.Scheduler, r.volumeID, r.metadataPrefix), initial)
+	return err
+}
+
+// load runs body, and adds the replica to its store. No checkpoint retires entries in between.
+func (r *Replica) load(t *task.Task, body func(t *task.Task, tableID uint64) error) error {
+	err := r.store.runLocked(t, func(t *task.Task) error {
+		tableID := r.store.options.Random()
+		err := t.Call(r.Scheduler, func(t *task.Task) error { return body(t, tableID) })
+		if err == nil {
+			r.store.replicas = append(r.store.replicas, r)
+		}
+		return err
+	})
+	if err != nil && r.state != nil {
+		err = errors.Join(err, r.state.Close(t))
+		r.state = nil
+	}
+	return err
+}
+
+// Open loads the metadata of an existing volume, replays the log in memory, and syncs the image. The replica keeps its stored
+// size if that is below the one in layout. Lost or old metadata makes it RolledBack, and a truncated image ImageReplaced.
+func (r *Replica) Open(t *task.Task, layout Layout) error {
+	return r.load(t, func(t *task.Task, tableID uint64) error {
+		loss, err := r.loadState(t, layout, tableID)
+		if err != nil {
+			return err
+		}
+		if loss != nil {
+			r.store.options.Logger.Error("the volume's metadata is lost or old, so every block will be compared with the peer's",
+				"path", r.Image.Path, "error", loss)
+			r.AssumeCondition(volumestate.RolledBack)
+		}
+		if size, err := r.Image.GetSize(t); err == nil && size < r.blockCount*block.Size {
+			r.store.options.Logger.Error("the image is truncated, so every block will be compared with the peer's", "path", r.Image.Path)
+			r.AssumeCondition(volumestate.ImageReplaced)
+		}
+		if r.Image.offlineCause == nil {
+			_ = r.Image.SyncUnconfirmed(t) // After an error, each Examine tries again.
+		}
+		return nil
+	})
+}
+
+// loadState returns in loss why the state may lack writes.
+func (r *Replica) loadState(t *task.Task, layout Layout, tableID uint64) (loss, err error) {
+	r.state, err = volumestate.Open(t, r.store.GetStateOptions(r.Scheduler, r.volumeID, r.metadataPrefix))
+	if errors.Is(err, volumestate.ErrLost) {
+		if err := r.createState(t, layout, tableID); err != nil {
+			return nil, err
+		}
+		r.state.Table.Fill(0, r.blockCount, checksum.Unknown)
+		r.state.Bad.Add(r.GetBlocks()) // No content is proven.
+		return err, nil
+	} else if err != nil {
+		return nil, err
+	}
+	r.blockCount = min(layout.SizeBytes/block.Size, r.state.GetBlockCount())
+	r.position, r.peerPosition = Position(r.state.Position), Position(r.state.PeerPosition)
+	r.condition.Store(uint32(r.state.Condition))
+	return r.replayLog(t), nil
+}
+
+// replayLog applies the entries since the checkpoint, or returns why the log may lack some.
+func (r *Replica) replayLog(t *task.Task) error {
+	const entriesPerTurn = 4096
+	s, header := r.store, r.state.Header
+	s.mutex.Lock()
+	found := s.unreplayed[r.volumeID]
+	s.mutex.Unlock()
+	switch replayOffset := wal.Offset(header.ReplayOffset); {
+	case s.GetLogLoss() != nil:
+		return s.GetLogLoss()
+	case !s.log.Contains(wal.Position{Run: header.LogRun, Offset: wal.Offset(header.LogOffset)}):
+		return fmt.Errorf("the log lacks offset %d, which it had reached at the volume's checkpoint", header.LogOffset)
+	case replayOffset < s.log.GetStart() || found.isIncomplete:
+		return fmt.Errorf("the volume's checkpoint needs the log from offset %d, which is retired", replayOffset)
+	}
+	for index, logged := range found.entries {
+		if logged.offset >= wal.Offset(header.ReplayOffset) {
+			r.applyEntry(&logged.entry, logged.offset)
+		}
+		if index%entriesPerTurn == entriesPerTurn-1 {
+			t.Yield()
+		}
+	}
+	r.durablePosition = r.position
+	return nil
+}
+
+// AssumeCondition is SetCondition for a defect that the next start would find again. The next checkpoint stores it.
+// A replica that has never held the volume stays NeverCopied.
+func (r *Replica) AssumeCondition(condition volumestate.Condition) {
+	if r.state.Condition == volumestate.NeverCopied {
+		condition = volumestate.NeverCopied
+	}
+	r.applyCondition(condition)
+}
+
+// Resize durably sets the volume's size. With erase, a range that the volume never had reads as zeros, and
+// otherwise its checksums are unknown. It shrinks a volume only to undo a growth that guests never saw.
+func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
+	blockCount, storedCount := sizeBytes/block.Size, r.state.GetBlockCount()
+	if blockCount <= r.blockCount {
+		r.blockCount = blockCount
+		return nil
+	}
+	added := rangeset.Between(storedCount, max(blockCount, storedCount))
+	if _, err := r.Image.extend(t, added.First, blockCount, erase); err != nil {
+		return err
+	}
+	if !erase {
+		r.state.Table.Fill(added.First, added.Count, checksum.Unknown)
+	}
+	if NeedsFullComparison(r.state.Condition) {
+		r.state.Dirty.Add(added)
+	}
+	if err := r.state.Grow(t, blockCount); err != nil {
+		return r.store.countDiskError(r.metadataPrefix, err)
+	}
+	if _, err := r.Checkpoint(t); err != nil {
+		return err
+	}
+	r.blockCount = blockCount
+	return nil
+}
+
+// Close closes the files of a replica without operations in flight. It stores nothing.
+func (r *Replica) Close(t *task.Task) (err error) {
+	if r.state != nil {
+		r.store.removeReplica(t, r)
+		if r.lastOffset != 0 {
+			_ = r.syncLog(t) // No entry may follow the checkpoint of a later replica of the volume.
+		}
+		err = r.state.Close(t)
+	}
+	return errors.Join(err, r.Image.close(t))
+}

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/checksum"
+)
+
+// ReadResult is the result of a Read.
+type ReadResult uint8
+
+// The values of ReadResult.
+const (
+	ReadMatches ReadResult = iota
+	// ReadMismatches means that a block does not match its checksum, has none, or has an open record.
+	ReadMismatches
+	ReadFailed
+)
+
+// Read is one checked read of up to checksum.MaxLookupCount blocks. It is reusable after OnDone.
+type Read struct {
+	OnDone func(ReadResult)
+
+	replica      *Replica
+	disk         store.Op
+	lookup       checksum.Lookup
+	sums         [checksum.MaxLookupCount]checksum.Sum
+	stallToken   uint32
+	startedAt    time.Duration
+	pendingCount int
+}
+
+// StartRead reads blocks, which no write may change meanwhile, into buffer.
+func (r *Replica) StartRead(d *Read, blocks rangeset.Range, buffer []byte) {
+	if d.replica == nil {
+		d.lookup.OnDone, d.disk.OnDone = d.handlePartDone, d.handleDiskDone
+	}
+	d.replica, d.pendingCount, d.stallToken, d.startedAt = r, 2, r.Image.Stall.Begin(), r.Now()
+	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
+	d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]
+	r.Image.file.Submit(&d.disk)
+	if r.state.Table.Lookup(&d.lookup) {
+		d.handlePartDone()
+	}
+}
+
+func (d *Read) getBlocks() rangeset.Range {
+	return rangeset.Range{First: d.lookup.First, Count: int64(len(d.lookup.Sums))}
+}
+
+func (d *Read) handleDiskDone() {
+	image := &d.replica.Image
+	image.Stall.End(d.stallToken)
+	if d.disk.Err != nil {
+		image.store.ReadErrors.Add(1)
+		if image.isSlowSince(d.startedAt) {
+			image.slowReads.blocks.Add(d.getBlocks())
+		}
+	}
+	d.handlePartDone()
+}
+
+func (d *Read) handlePartDone() {
+	d.pendingCount--
+	if d.pendingCount == 0 {
+		d.OnDone(d.checkContent())
+	}
+}
+
+func (d *Read) checkContent() ReadResult {
+	if d.disk.Err != nil {
+		return ReadFailed
+	}
+	if d.replica.open.blocks.Overlaps(d.getBlocks()) {
+		return ReadMismatches
+	}
+	for index, stored := range d.lookup.Sums {
+		if stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) {
+			return ReadMismatches
+		}
+	}
+	return ReadMatches
+}
+
+// FindMismatches returns the indexes of the blocks whose content in buffer does not match the table. No write may change blocks meanwhile.
+func (r *Replica) FindMismatches(t *task.Task, blocks rangeset.Range, buffer []byte) (indexes []int64) {
+	sums := make([]checksum.Sum, blocks.Count)
+	r.lookUpSums(t, &checksum.Lookup{}, blocks.First, sums)
+	for offset, stored := range sums {
+		if stored != checksum.Compute(buffer[offset*block.Size:][:block.Size]) {
+			indexes = append(indexes, blocks.First+int64(offset))
+		}
+	}
+	return indexes
+}
+
+// lookUpSums fills sums with the table's checksums from block first. lookup is memory that the caller may reuse.
+func (r *Replica) lookUpSums(t *task.Task, lookup *checksum.Lookup, first int64, sums []checksum.Sum) {
+	lookup.First, lookup.Sums = first, sums
+	t.Await(func(resume func()) {
+		lookup.OnDone = resume
+		if r.state.Table.Lookup(lookup) {
+			resume()
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/checksum"
+)
+
+// Change says what a Settlement does to the image.
+type Change uint8
+
+// The values of Change.
+const (
+	KeepContent Change = iota
+	WriteContent
+	ZeroContent
+)
+
+// Settlement executes a decision about blocks on one replica. Its record is closed from the start, so it never permits a tear.
+type Settlement struct {
+	// Record has the checksums to expect. checksum.Lost keeps the one in the table.
+	Record
+	Change Change
+	// Data is the content for WriteContent.
+	Data []byte
+	// IsBad means that no node has a good copy of the blocks.
+	IsBad bool
+	// IsAlone means that the peer is not known to have the result, so the blocks become dirty.
+	IsAlone bool
+}
+
+// Settle changes the image durably, and then durably ends every record of the blocks up to the position of s.
+// The caller has reserved that position with Reach. No write may change the blocks meanwhile.
+func (r *Replica) Settle(t *task.Task, s Settlement) error {
+	if err := r.changeImage(t, &s); err != nil {
+		return fmt.Errorf("write %d blocks at block %d: %w", s.Blocks.Count, s.Blocks.First, err)
+	}
+	if err := r.MakeRoom(t); err != nil {
+		return err
+	}
+	added := entry{kind: kindSettlement, position: s.Position, blocks: s.Blocks, sums: s.Sums}
+	if s.IsBad {
+		added.flags |= flagBad
+	}
+	if s.IsAlone {
+		added.flags |= flagDirty
+	}
+	r.commitEntry(added)
+	if faultpoint.IsActive("serve-before-settlement-commit") {
+		return nil
+	}
+	return r.syncLog(t)
+}
+
+func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
+	if !s.IsBad && !r.state.IsAllocated(s.Blocks) && slices.ContainsFunc(s.Sums, isDataSum) {
+		if err := r.allocateSums(t, s.Blocks); err != nil {
+			return err
+		}
+	}
+	switch s.Change {
+	case WriteContent:
+		var op store.Op
+		r.Image.prepareWrite(&op, s.Blocks, s.Data)
+		return r.Image.noteFailedWrite(r.Image.Run(t, &op))
+	case ZeroContent:
+		return r.Image.zeroDurably(t, s.Blocks, r.Image.IsThick)
+	case KeepContent:
+	}
+	return nil
+}
+
+func isDataSum(sum checksum.Sum) bool { return sum != checksum.Zero }
+
+// Reach makes later writes use positions above position.
+func (r *Replica) Reach(position Position) { r.position = max(r.position, position) }

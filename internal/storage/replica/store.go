@@ -1,0 +1,334 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/volumestate"
+	"twindisk/internal/storage/wal"
+)
+
+const (
+	// DefaultLogSize is the size of each of the log's two files.
+	DefaultLogSize = 256 << 20
+	// checkpointParallelism is low, because a checkpoint's writes delay those of guests.
+	checkpointParallelism = 2
+	// retryDelay separates the attempts to write a log that has failed, and checkpoints that free too little.
+	retryDelay = 100 * time.Millisecond
+)
+
+// Options configures a Store.
+type Options struct {
+	Files     store.FileSystem
+	Volatile  store.VolatileStore
+	Checksums *checksum.Cache
+	Logger    *slog.Logger
+	// LogPath names the log's first file. LogSize applies when the log is created.
+	LogPath string
+	LogSize int64
+	// DiskID identifies the node's data directory, so that no other one's files are taken for its own.
+	DiskID string
+	// Random returns numbers that guests cannot predict. Only the store's executor calls it.
+	Random func() uint64
+	// DiskTimeout is how long a disk may make no progress. With 0, no read counts as slow.
+	DiskTimeout time.Duration
+	// OnFailure, unless it is nil, receives each failure of the log or of a checkpoint, on the store's executor.
+	OnFailure func(error)
+}
+
+// Counters counts the errors of a store's disks. Any goroutine may use it.
+type Counters struct {
+	// ReadErrors counts the failed reads of images, and DiskErrors the other failed operations.
+	ReadErrors, DiskErrors atomic.Int64
+	// HasRunOutOfSpace is set by each operation that fails with ENOSPC.
+	HasRunOutOfSpace atomic.Bool
+}
+
+// Store is the log of a node, with the replicas that share it. Any task may call its methods.
+//
+// OpenStore reads the log, each Replica then replays its entries, and Start makes the log writable.
+type Store struct {
+	Counters
+	// Stall measures the log's writes.
+	Stall store.StallMeter
+
+	options Options
+	log     *wal.Log
+	// summary describes the log at OpenStore.
+	summary wal.Summary
+
+	// mutex guards unreplayed.
+	mutex sync.Mutex
+	// unreplayed holds, for each volume, the entries that OpenStore has read.
+	unreplayed map[uint64]volumeLog
+
+	// failure is the log's error until a retry succeeds, and checkpointErr that of the latest checkpoint.
+	failure, checkpointErr atomic.Pointer[error]
+
+	// Only the log's executor uses the remaining fields. lock serializes Start, checkpoints and changes of replicas.
+	lock     task.Mutex
+	replicas []*Replica
+	phase    storePhase
+	// isRelieving means that relievePressure runs.
+	isRelieving bool
+}
+
+type storePhase uint8
+
+const (
+	storeOpened storePhase = iota
+	storeStarted
+	storeClosed
+)
+
+// volumeLog holds the entries of one volume.
+type volumeLog struct {
+	entries []loggedEntry
+	// isIncomplete means that a replica has appended further ones, and was then closed.
+	isIncomplete bool
+}
+
+type loggedEntry struct {
+	entry
+	offset wal.Offset
+}
+
+// OpenStore reads the log, and writes nothing. scheduler is that of a loop for the log alone.
+func OpenStore(t *task.Task, scheduler *task.Scheduler, options Options) (*Store, error) {
+	s := &Store{options: options, unreplayed: map[uint64]volumeLog{}}
+	logOptions := wal.Options{
+		Files: options.Files, Volatile: options.Volatile, Path: options.LogPath, Owner: options.DiskID, Random: options.Random,
+		Stall: &s.Stall, OnError: s.handleLogError, OnPressure: s.handlePressure,
+	}
+	return s, t.Call(scheduler, func(t *task.Task) (err error) {
+		var decodeErr error
+		s.log, s.summary, err = wal.Open(t, scheduler, logOptions, func(found wal.Entry) {
+			decoded, err := decodeEntry(found.Data)
+			decodeErr = cmp.Or(decodeErr, err)
+			entries := s.unreplayed[decoded.volumeID].entries
+			s.unreplayed[decoded.volumeID] = volumeLog{entries: append(entries, loggedEntry{decoded, found.Offset})}
+		})
+		if err == nil && decodeErr != nil {
+			return errors.Join(fmt.Errorf("read the log %s: %w", options.LogPath, decodeErr), s.log.Close(t))
+		}
+		return err
+	})
+}
+
+// GetLogLoss returns why the log was unusable at OpenStore, or nil. Every replica that existed then is rolled back.
+func (s *Store) GetLogLoss() error {
+	switch s.summary.Condition {
+	case wal.Missing:
+		return fmt.Errorf("the log %s is missing", s.options.LogPath)
+	case wal.Damaged:
+		return fmt.Errorf("the log %s is damaged: %w", s.options.LogPath, s.summary.Cause)
+	case wal.Intact:
+	}
+	return nil
+}
+
+// Start makes the log writable, unless it is already. It erases a log that GetLogLoss describes.
+// Every existing replica must be open, since the store retires the entries of all others.
+func (s *Store) Start(t *task.Task) error {
+	return s.runLocked(t, func(t *task.Task) error {
+		if s.phase != storeOpened {
+			return nil
+		}
+		var err error
+		if s.GetLogLoss() == nil {
+			err = s.log.Start(t)
+		} else if err = s.log.Reset(t, s.options.LogSize, 0, nil); err == nil {
+			err = s.checkpointLocked(t) // No entry may follow a checkpoint that names the erased log.
+		}
+		if err != nil {
+			return err
+		}
+		s.phase = storeStarted
+		s.handlePressure()
+		return nil
+	})
+}
+
+func (s *Store) runLocked(t *task.Task, body func(t *task.Task) error) error {
+	return t.Call(s.log.Scheduler, func(t *task.Task) error {
+		s.lock.Lock(t)
+		defer s.lock.Unlock()
+		return body(t)
+	})
+}
+
+// SetMirrored selects whether the log has two copies, as a node needs while its peer is no mirror.
+func (s *Store) SetMirrored(t *task.Task, isMirrored bool) error {
+	return t.Call(s.log.Scheduler, func(t *task.Task) error { return s.log.SetMirrored(t, isMirrored) })
+}
+
+// GetLogPosition returns the end of the durable entries. Any goroutine may call it.
+func (s *Store) GetLogPosition() wal.Position { return s.log.GetDurable() }
+
+// HasLogPosition reports whether the log has reached position. Any goroutine may call it.
+func (s *Store) HasLogPosition(position wal.Position) bool { return s.log.Contains(position) }
+
+// GetFailure returns why the log takes no entries now, or nil. Any goroutine may call it.
+func (s *Store) GetFailure() error { return loadError(&s.failure) }
+
+// GetCheckpointError returns why the latest checkpoint has failed, or nil. Any goroutine may call it.
+func (s *Store) GetCheckpointError() error { return loadError(&s.checkpointErr) }
+
+func loadError(stored *atomic.Pointer[error]) error {
+	if err := stored.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (s *Store) reportFailure(err error) {
+	if s.options.OnFailure != nil {
+		s.options.OnFailure(err)
+	}
+}
+
+// handleLogError repeats the failed writes until they succeed. The log keeps their entries, so it never differs from the replicas' memory.
+func (s *Store) handleLogError(err error) {
+	isRetrying := s.GetFailure() != nil
+	s.failure.Store(&err)
+	if isRetrying {
+		return
+	}
+	s.reportFailure(s.countDiskError(s.options.LogPath, err))
+	s.log.Go(func(t *task.Task) {
+		for t.Sleep(retryDelay); s.phase != storeClosed; t.Sleep(retryDelay) {
+			if s.log.Retry(t) == nil {
+				s.failure.Store(nil)
+				return
+			}
+		}
+	})
+}
+
+func (s *Store) handlePressure() {
+	if !s.isRelieving {
+		s.isRelieving = true
+		s.log.Go(s.relievePressure)
+	}
+}
+
+// relievePressure takes checkpoints until half of the ring is free.
+func (s *Store) relievePressure(t *task.Task) {
+	for delay := pollInterval; s.phase != storeClosed; delay = min(2*delay, retryDelay) {
+		t.Sleep(delay)
+		hadFailed := s.GetCheckpointError() != nil
+		err := s.Checkpoint(t)
+		if err == nil && s.log.GetFreeBytes() >= s.log.GetSize()/2 {
+			break
+		}
+		if err != nil && !hadFailed && s.GetFailure() == nil {
+			s.reportFailure(err)
+		}
+	}
+	s.isRelieving = false
+}
+
+// Checkpoint stores the state of each replica, and retires the entries that none needs any more.
+func (s *Store) Checkpoint(t *task.Task) error {
+	return s.runLocked(t, func(t *task.Task) error {
+		if s.phase != storeStarted {
+			return nil
+		}
+		err := s.checkpointLocked(t)
+		s.checkpointErr.Store(&err)
+		return err
+	})
+}
+
+func (s *Store) checkpointLocked(t *task.Task) error {
+	start := s.log.GetDurable().Offset
+	err := task.ForEach(t, s.replicas, checkpointParallelism, func(t *task.Task, r *Replica) error {
+		var replayOffset wal.Offset
+		err := t.Call(r.Scheduler, func(t *task.Task) (err error) {
+			replayOffset, err = r.Checkpoint(t)
+			return err
+		})
+		start = min(start, replayOffset)
+		return err
+	})
+	if err == nil {
+		err = s.log.Checkpoint(t, start, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("take a checkpoint: %w", err)
+	}
+	if start >= s.summary.End.Offset {
+		s.forgetUnreplayed()
+	}
+	return nil
+}
+
+// forgetUnreplayed frees the entries of OpenStore once they are retired.
+func (s *Store) forgetUnreplayed() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for volumeID, found := range s.unreplayed {
+		s.unreplayed[volumeID] = volumeLog{isIncomplete: found.isIncomplete}
+	}
+}
+
+// removeReplica follows the last use of r. Its entries may then be retired.
+func (s *Store) removeReplica(t *task.Task, r *Replica) {
+	if r.lastOffset != 0 {
+		s.mutex.Lock()
+		s.unreplayed[r.volumeID] = volumeLog{isIncomplete: true}
+		s.mutex.Unlock()
+	}
+	_ = s.runLocked(t, func(*task.Task) error {
+		s.replicas = slices.DeleteFunc(s.replicas, func(other *Replica) bool { return other == r })
+		return nil
+	})
+}
+
+// Close follows the Close of every replica. After a Checkpoint before those, the next start replays nothing.
+func (s *Store) Close(t *task.Task) error {
+	return s.runLocked(t, func(t *task.Task) error {
+		s.phase = storeClosed
+		return s.log.Close(t)
+	})
+}
+
+// NewHeader returns the header of a state that needs none of the log's entries so far. The store must be started.
+func (s *Store) NewHeader() volumestate.Header {
+	durable := s.log.GetDurable()
+	return volumestate.Header{ReplayOffset: uint64(durable.Offset), LogRun: durable.Run, LogOffset: uint64(durable.Offset)}
+}
+
+// GetStateOptions returns the options for the metadata of a volume, which only scheduler's loop may use.
+func (s *Store) GetStateOptions(scheduler *task.Scheduler, volumeID uint64, metadataPrefix string) volumestate.Options {
+	return volumestate.Options{
+		FileSystem: s.options.Files, Executor: scheduler.Executor, Cache: s.options.Checksums, Path: metadataPrefix,
+		ID: xxh3.HashStringSeed(s.options.DiskID, volumeID),
+	}
+}
+
+// countDiskError counts and logs err, unless it is nil, and returns it. Any goroutine may call it.
+func (s *Store) countDiskError(path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	s.DiskErrors.Add(1)
+	if errors.Is(err, unix.ENOSPC) {
+		s.HasRunOutOfSpace.Store(true)
+	} else {
+		s.options.Logger.Error("disk error", "path", path, "error", err)
+	}
+	return err
+}

@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/wal"
+)
+
+const (
+	// MaxWriteBlockCount bounds the blocks of a Write with data.
+	MaxWriteBlockCount = block.MaxChunkSize / block.Size
+	// pollInterval separates the checks of a rare wait that no callback ends.
+	pollInterval = time.Millisecond
+	// writeBackErrorDelay exceeds the table's retry delay, so that MakeRoom does not fail for an error from before its call.
+	writeBackErrorDelay = 500 * time.Millisecond
+)
+
+// ErrCancelled is the result of a Write after Cancel.
+var ErrCancelled = errors.New("the write was cancelled before it changed the image")
+
+// Write is one write or zeroing of a guest. Append starts it, Apply or Cancel continues it, and it is reusable after OnDone.
+// Its record stays pending until CloseRecord, CloseThrough or Abandon.
+type Write struct {
+	Record
+	// Data is the content, unless Sums is empty. It is needed from Apply on.
+	Data []byte
+	// KeepAllocated forbids a zeroing to deallocate.
+	KeepAllocated bool
+	// OnDone receives nil once the write is durable. It may run inside Cancel.
+	OnDone func(error)
+
+	replica *Replica
+	// awaitedCount counts what must precede the image write: the record, Apply, and the allocation of checksum pages.
+	awaitedCount int
+	err          error
+	stallToken   uint32
+	disk         store.Op
+	onLogged     func(error)
+}
+
+// pendingRecord is the record of a Write.
+type pendingRecord struct {
+	position Position
+	blocks   rangeset.Range
+	offset   wal.Offset
+	hasEnded bool
+	sumCount uint8
+	sums     [MaxWriteBlockCount]checksum.Sum
+}
+
+// getRecord returns a record whose sums are valid until the next Append.
+func (p *pendingRecord) getRecord() Record {
+	return Record{Position: p.position, Blocks: p.blocks, Sums: p.sums[:p.sumCount]}
+}
+
+// HasRoom reports whether the replica can take an Append now. Otherwise MakeRoom must precede it.
+func (r *Replica) HasRoom() bool {
+	return r.writer.HasRoom() && !r.state.Table.IsCongested() && r.store.GetFailure() == nil
+}
+
+// MakeRoom returns nil once HasRoom is true. It fails while the log or the table cannot be written.
+func (r *Replica) MakeRoom(t *task.Task) error {
+	if r.HasRoom() {
+		return nil
+	}
+	token, table := r.Image.Stall.Begin(), r.state.Table
+	defer func() { r.Image.Stall.End(token) }()
+	table.OnCongestionCleared(func() {}) // It starts a write-back, which nothing else does for a table that was opened congested.
+	hasProgress, deadline := table.ObserveProgress(), r.Now()+writeBackErrorDelay
+	for !r.HasRoom() {
+		switch {
+		case r.store.GetFailure() != nil:
+			return r.store.GetFailure()
+		case r.Now() < deadline:
+		case table.IsCongested() && table.GetWriteBackError() != nil:
+			return r.store.countDiskError(r.metadataPrefix, table.GetWriteBackError())
+		case !r.writer.HasRoom() && r.store.GetCheckpointError() != nil:
+			return r.store.GetCheckpointError()
+		}
+		t.Sleep(pollInterval)
+		if hasProgress() {
+			r.Image.Stall.RecordProgress(token)
+		}
+	}
+	return nil
+}
+
+// Append logs the record of w, whose position must exceed GetPosition.
+func (r *Replica) Append(w *Write) {
+	if w.replica == nil {
+		w.onLogged, w.disk.OnDone = w.handleLogged, w.handleDiskDone
+	}
+	w.replica, w.awaitedCount, w.err, r.position = r, 2, nil, w.Position
+	done := w.onLogged
+	if faultpoint.IsActive("write-before-record-commit") {
+		w.awaitedCount, done = 1, nil
+	}
+	offset := r.logEntry(&entry{kind: kindRecord, position: w.Position, blocks: w.Blocks, sums: w.Sums}, done)
+	added := pendingRecord{position: w.Position, blocks: w.Blocks, offset: offset, sumCount: uint8(len(w.Sums))}
+	copy(added.sums[:], w.Sums)
+	r.pending.Push(added)
+	if len(w.Sums) > 0 && !r.state.IsAllocated(w.Blocks) {
+		w.awaitedCount++
+		r.Go(func(t *task.Task) { w.finishStep(r.allocateSums(t, w.Blocks)) })
+	}
+}
+
+func (r *Replica) allocateSums(t *task.Task, blocks rangeset.Range) error {
+	defer r.Image.Stall.End(r.Image.Stall.Begin())
+	return r.store.countDiskError(r.metadataPrefix, r.state.Allocate(t, blocks))
+}
+
+// Apply writes w to the image, as soon as its record is durable.
+func (w *Write) Apply() { w.finishStep(nil) }
+
+// Cancel replaces Apply for a write whose data has not arrived.
+func (w *Write) Cancel() { w.finishStep(ErrCancelled) }
+
+func (w *Write) handleLogged(err error) {
+	if r := w.replica; err == nil {
+		r.durablePosition = max(r.durablePosition, w.Position)
+	} else {
+		r.needsFlush = true
+	}
+	w.finishStep(err)
+}
+
+func (w *Write) finishStep(err error) {
+	w.err = cmp.Or(w.err, err)
+	w.awaitedCount--
+	switch image := &w.replica.Image; {
+	case w.awaitedCount > 0:
+	case w.err != nil:
+		w.finish(w.err)
+	case len(w.Sums) == 0:
+		w.replica.Go(func(t *task.Task) { w.finish(image.zeroDurably(t, w.Blocks, w.KeepAllocated)) })
+	default:
+		image.prepareWrite(&w.disk, w.Blocks, w.Data)
+		w.stallToken = image.Stall.Begin()
+		image.file.Submit(&w.disk)
+	}
+}
+
+func (w *Write) handleDiskDone() {
+	image := &w.replica.Image
+	image.Stall.End(w.stallToken)
+	if w.disk.Err == nil || faultpoint.IsActive("ignored-write-error") {
+		w.finish(nil)
+	} else {
+		w.finish(image.noteFailedWrite(w.disk.Err))
+	}
+}
+
+func (w *Write) finish(err error) {
+	if err != nil {
+		err = fmt.Errorf("write %d blocks at block %d: %w", w.Blocks.Count, w.Blocks.First, err)
+	}
+	w.OnDone(err)
+}
+
+// findPending returns nil unless the record at position is pending.
+func (r *Replica) findPending(position Position) *pendingRecord {
+	records := r.pending.Items()
+	index := sort.Search(len(records), func(index int) bool { return records[index].position >= position })
+	if index == len(records) || records[index].position != position || records[index].hasEnded {
+		return nil
+	}
+	return &records[index]
+}
+
+func (r *Replica) dropEnded() {
+	for r.pending.Len() > 0 && r.pending.Items()[0].hasEnded {
+		r.pending.Drop(1)
+	}
+}
+
+// CloseRecord ends the pending record at position, whose write has succeeded on every replicating node.
+// With isAlone that is only this one, so the blocks become dirty. The close entry is durable after Sync, or within 10 ms.
+func (r *Replica) CloseRecord(position Position, isAlone bool) {
+	flags := flagDirty
+	if !isAlone {
+		flags, r.peerPosition = 0, max(r.peerPosition, position)
+	}
+	closed := r.findPending(position)
+	closed.hasEnded = true
+	r.closeBlocks(closed.getRecord(), flags)
+	r.logEntry(&entry{kind: kindClose, flags: flags, position: position, blocks: rangeset.Range{Count: 1}}, nil)
+	r.dropEnded()
+}
+
+// GetClosedPosition returns the position up to which no record is pending.
+func (r *Replica) GetClosedPosition() Position {
+	if r.pending.Len() == 0 {
+		return r.position
+	}
+	return r.pending.Items()[0].position - 1
+}
+
+// CloseThrough is CloseRecord for each pending record up to position, a result of the peer's GetClosedPosition.
+func (r *Replica) CloseThrough(position Position) {
+	for r.pending.Len() > 0 && r.pending.Items()[0].position <= position {
+		r.CloseRecord(r.pending.Items()[0].position, false)
+	}
+}
+
+// CloseOverlapping is CloseRecord for each pending record of blocks. The peer has locked them, so those writes have ended on both nodes.
+func (r *Replica) CloseOverlapping(blocks rangeset.Range) {
+	for _, position := range r.listPending(blocks) {
+		r.CloseRecord(position, false)
+	}
+}
+
+func (r *Replica) listPending(blocks rangeset.Range) (positions []Position) {
+	records := r.pending.Items()
+	for index := range records {
+		if found := &records[index]; !found.hasEnded && found.blocks.Overlaps(blocks) {
+			positions = append(positions, found.position)
+		}
+	}
+	return positions
+}
+
+// Abandon leaves the pending record at position open, after OnDone. Its blocks then need a later write, or Settle.
+func (r *Replica) Abandon(position Position) {
+	abandoned := r.findPending(position)
+	abandoned.hasEnded = true
+	record := abandoned.getRecord()
+	record.Sums = slices.Clone(record.Sums)
+	r.open.insert(openRecord{Record: record, offset: abandoned.offset}, r.supersedeRecord)
+	r.dropEnded()
+}
+
+// AbandonAll is Abandon for each pending record. No Write may be in flight.
+func (r *Replica) AbandonAll() {
+	for r.pending.Len() > 0 {
+		r.Abandon(r.pending.Items()[0].position)
+	}
+}
+
+// Sync calls done once the replica's entries so far are durable, never inside the call.
+func (r *Replica) Sync(done func(error)) { r.writer.Flush(done) }
+
+// syncLog is Sync for a task.
+func (r *Replica) syncLog(t *task.Task) error {
+	position := r.position
+	err := t.AwaitError(r.Sync)
+	if err == nil {
+		r.durablePosition = max(r.durablePosition, position)
+	}
+	return err
+}
