@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The test writes few blocks, so that the checksum table stops growing, and ends before the log needs a snapshot.
+// The test writes few blocks, so that the checksum table stops growing, and ends before the log needs a checkpoint.
 func TestMirroredWritesAndFlushesDoNotAllocate(t *testing.T) {
 	const writeCount = 200
 	w := newNullWorkload(t, 1)

@@ -42,9 +42,8 @@ type event struct {
 	reply        reply
 }
 
-// reply is a Received or a Done.
+// reply is a Done.
 type reply struct {
-	isDone           bool
 	sequence, status uint64
 	payload          []byte
 }
@@ -133,7 +132,7 @@ func (c *channel) handleEvent(next *event) {
 	case next.isPayloadEnd && f.isDiscarded:
 		c.release(f)
 	case next.isPayloadEnd && f.request != nil:
-		f.request.owner.handlePayloadEnd(f.request)
+		f.request.owner.applyWrite(f.request)
 	case next.isPayloadEnd: // The frame waits for room in the log.
 	case c.isDetached():
 		c.release(f)

@@ -2,96 +2,117 @@ package replication
 
 import (
 	"twindisk/internal/base/faultpoint"
-	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
-	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
-	"twindisk/internal/storage/format4/blockset"
-	"twindisk/internal/storage/format4/recovery"
-	"twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/format4/writelog"
+	"twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
 )
 
-// This file starts and ends a volume's part of a connection, and runs its checkpoints.
-
-// Merge is what the primary knows about both replicas when it attaches a link.
-type Merge struct {
-	// Evidence is indexed by recovery.Side.
-	Evidence [2]recovery.VolumeEvidence
-	// PeerDifferences is the peer's set of blocks to compare. The peer keeps it until a checkpoint covers the comparison.
-	PeerDifferences *rangeset.Set
-	// PeerMarked is the peer's set of blocks to compare in the background.
-	PeerMarked *rangeset.Set
-	// PeerRecorded is the part of PeerDifferences for which the peer has records.
-	PeerRecorded *rangeset.Set
-	// IsSourceLost means that this replica is incomplete, and that the peer's is incomplete too or was not accepted as the source.
-	IsSourceLost bool
-}
+// This file starts and ends a volume's part of a connection:
+//
+//	BeginMerge     each node finishes its disk operations, and describes its replica
+//	JoinPeer       each checks its position, adopts the peer's records, and starts a new series of positions
+//	AttachPrimary  guests write to both, while the primary compares the blocks that may differ
+//	SaveProgress   the compared blocks leave the dirty set
+//	FinishMerge    both replicas are current
 
 // BeginMerge waits for the disk operations of the previous link, and returns the replica's summary. A node that serves alone carries on.
 func (v *Volume) BeginMerge(t *task.Task) (replica.Summary, error) {
 	v.Detach()
 	v.awaitPreviousLink(t)
-	summary, err := v.Replica.BeginMerge(t)
+	v.failure = nil
+	summary, err := v.Replica.GetSummary(t)
 	return summary, v.handleDiskError(err)
 }
 
-// JoinPeer follows BeginMerge, and returns the replica's summary as it is after the peer's.
-func (v *Volume) JoinPeer(t *task.Task, peer replica.Summary, eraStart writelog.Position) (replica.Summary, error) {
-	err := v.Replica.JoinPeer(t, peer, eraStart)
-	return v.Replica.GetSummary(), v.handleDiskError(err)
+// Join is what a node knows about both replicas of a volume once it has both summaries.
+type Join struct {
+	Own, Peer *replica.Summary
+	// IsListed and IsPeerListed mean that the witness lists that node, and that it knows of no write that its store lacks.
+	IsListed, IsPeerListed bool
 }
 
-// AcceptOutdatedContent makes the replica the source of a volume that is outdated on both nodes, and returns the new summary.
-func (v *Volume) AcceptOutdatedContent(t *task.Task) (replica.Summary, error) {
-	err := v.acceptContent(t, false)
-	return v.Replica.GetSummary(), v.handleDiskError(err)
-}
-
-// Resize sets the replica's size. The catalogs are merged before BeginMerge, so it ends a failure too.
-func (v *Volume) Resize(t *task.Task, sizeBytes int64, erase bool) error {
-	if v.link == nil && v.Replica.GetFailure() != nil && !faultpoint.IsActive("failure-prevents-resize") {
-		v.awaitPreviousLink(t)
-		v.Replica.ClearFailure()
+// getRole returns what the replica of own counts for.
+func getRole(own, peer *replica.Summary, isListed bool) recovery.PeerRole {
+	switch {
+	case replica.NeedsFullComparison(own.Condition) || own.IsRolledBack(peer):
+		return recovery.PeerNoSource
+	case isListed && own.Condition == volumestate.Current:
+		return recovery.PeerListed
 	}
-	return v.Replica.Resize(t, sizeBytes, erase)
+	return recovery.PeerUnlisted
+}
+
+func (j Join) getRoles() [2]recovery.PeerRole {
+	return [2]recovery.PeerRole{local: getRole(j.Own, j.Peer, j.IsListed), remote: getRole(j.Peer, j.Own, j.IsPeerListed)}
+}
+
+// HasSource reports that a replica is known to hold every acknowledged write.
+func (j Join) HasSource() bool {
+	roles := j.getRoles()
+	return roles[local] == recovery.PeerListed || roles[remote] == recovery.PeerListed
+}
+
+// GetSeriesStart returns the position from which both replicas continue.
+func (j Join) GetSeriesStart() replica.Position {
+	return max(j.Own.Position, j.Peer.Position).GetNextSeries()
+}
+
+// JoinPeer follows BeginMerge on both nodes. It changes neither image.
+func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
+	switch roles := join.getRoles(); {
+	case join.Own.IsRolledBack(join.Peer):
+		v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
+		err = v.SetCondition(t, volumestate.RolledBack)
+	case roles == [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed}:
+		err = v.Replica.Adopt(t, join.Peer)
+	}
+	if err == nil {
+		v.Replica.NotePeerPosition(join.Peer.Position)
+		err = v.Replica.Advance(t, join.GetSeriesStart())
+	}
+	return v.handleDiskError(err)
+}
+
+// SetCondition durably changes the condition of a detached volume's replica.
+func (v *Volume) SetCondition(t *task.Task, condition volumestate.Condition) error {
+	v.primary.restart()
+	v.awaitPreviousLink(t)
+	err := v.Replica.SetCondition(t, condition)
+	v.resume()
+	return err
 }
 
 func (v *Volume) awaitPreviousLink(t *task.Task) {
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting && v.peerRequestCount == 0 })
 }
 
-// AttachPrimary mirrors the guests' writes over link, until Detach or the end of the link. It follows BeginMerge.
-func (v *Volume) AttachPrimary(link *Link, merge Merge) {
+// AttachPrimary mirrors the guests' writes over link, until Detach or the end of the link. It follows JoinPeer on both nodes.
+func (v *Volume) AttachPrimary(link *Link, join Join) {
 	v.Detach()
 	v.link = link.openChannel(v)
 	if v.link == nil {
 		return
 	}
-	v.caller, v.evidence, v.unsynced, v.hasUncertain = &caller{channel: v.link}, merge.Evidence, v.Replica.CollectDifferences(), false
-	if !faultpoint.IsActive("ignore-peer-differences") {
-		v.unsynced.AddSet(merge.PeerDifferences)
+	v.caller = newCaller(v.link)
+	if !faultpoint.IsActive("connection-stores-no-peer-position") {
+		v.Replica.NotePeerPosition(join.GetSeriesStart())
 	}
-	v.deferred = v.Replica.CollectMarked()
-	v.deferred.AddSet(merge.PeerMarked)
-	v.isSourceLost, v.evidence[recovery.Local].IsSourceLost = merge.IsSourceLost, merge.IsSourceLost
-	if merge.IsSourceLost && v.Replica.GetSummary().HasProvisionalCopy { // The copied blocks may precede the peer's last writes.
-		v.report([]divergence.Report{v.newReport(v.GetBlocks(), divergence.AcceptedLoss, nil, false)})
-	}
-	v.noteLostWrites(&merge)
+	v.comparison = newComparison(v.Replica, join)
 	v.linkCount++
 	v.updateWorkingSet()
 	v.primary.restart()
 	v.resume()
 }
 
-// Detach takes the volume off its link. A secondary still applies the requests that it has received.
+// Detach takes the volume off its link. A secondary still finishes the requests that it has started.
 func (v *Volume) Detach() {
 	if v.link == nil {
 		return
 	}
 	l, c, s := v.link, v.caller, v.secondary
-	v.link, v.caller, v.secondary, v.hasUncertain, v.deferred = nil, nil, nil, false, &rangeset.Set{}
+	v.link, v.caller, v.secondary, v.comparison, v.hasOwnSeries = nil, nil, nil, comparison{}, false
 	v.updateWorkingSet()
 	l.close(c != nil && c.hasWrites())
 	if c != nil {
@@ -104,153 +125,71 @@ func (v *Volume) Detach() {
 	v.resume()
 }
 
-// Disconnect makes every write and record of a detached volume durable, so that the node can serve alone or stop.
+// Disconnect makes every entry of a detached volume durable, so that the node can serve alone or stop.
 func (v *Volume) Disconnect(t *task.Task) error {
 	v.awaitPreviousLink(t)
 	if v.link != nil {
 		return nil // A later connection has begun, and the caller's exclusion is void.
 	}
-	return v.Replica.Disconnect(t)
+	return t.AwaitError(v.Replica.Sync)
 }
 
-// FinishMerge reports that every unsynced block was compared or deferred before the latest checkpoint of the current link.
-func (v *Volume) FinishMerge(t *task.Task) error {
-	// A sole authority whose disk fails or is full needs a listed peer to take over. SetPolicy keeps it from serving beside that peer.
-	if err := v.Replica.StopPayloads(t); err != nil && !v.policy.RequiresSyncBeforeAck {
-		return v.handleDiskError(err)
-	}
-	if err := v.Replica.MakeRoom(t); err != nil {
-		return v.handleDiskError(err)
-	}
-	if v.link == nil {
-		return ErrNoLink // The node may have written alone since.
-	}
-	for side := range v.evidence {
-		e := &v.evidence[side]
-		e.IsListed, e.IsDiverged, e.HasLostWrites = true, false, false
-	}
-	err := v.Replica.FinishMerge(t)
-	if err == nil {
-		v.isIncomplete.Store(false)
-	}
-	return v.handleDiskError(err)
-}
+// HasProgress reports that SaveProgress would shrink the dirty set.
+func (v *Volume) HasProgress() bool { return !v.comparison.compared.IsEmpty() }
 
-// NeedsCheckpoint reports whether Checkpoint would let the nodes forget anything.
-func (v *Volume) NeedsCheckpoint() bool { return v.caller != nil && v.Replica.NeedsCheckpoint() }
-
-// Checkpoint makes the writes so far durable on both nodes, which then forget their
-// records. Unlike a guest's flush, which does the same, it delays no write.
-func (v *Volume) Checkpoint(t *task.Task) error {
+// SaveProgress makes the peer's close entries durable, and removes the blocks compared so far from the dirty set.
+//
+// The peer first stores a new position. Any earlier state of its disk, which may lack a copy, then counts as rolled back.
+func (v *Volume) SaveProgress(t *task.Task) error {
 	c := v.caller
-	if c == nil {
-		return ErrNoLink
-	}
 	v.activeCount++
 	defer v.endActivity()
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
-	if err := v.Replica.MakeRoom(t); err != nil {
-		return v.handleDiskError(err)
+	if c == nil || c.isDetached() {
+		return errLinkLost
+	}
+	compared, position := v.comparison.compared.Clone(), v.reservePosition()
+	if _, err := c.run(t, wire.Header{Type: wire.Advance, Position: position}, nil, nil); err != nil {
+		return err
 	}
 	if c.isDetached() {
 		return errLinkLost
 	}
-	position := v.Replica.ChooseCheckpoint()
-	v.Replica.BeginCheckpoint(position)
-	c.notify(wire.Header{Type: wire.Checkpoint, Position: position})
-	t.WaitUntil(&v.changed, func() bool {
-		return c.isDetached() || !v.primary.hasWriteUpTo(position) || faultpoint.IsActive("checkpoint-before-writes-end")
-	})
-	var group task.Group
-	group.Go(t, 1, func(t *task.Task) error {
-		_, err := c.run(t, wire.Header{Type: wire.Sync, Position: position}, nil, nil)
-		return err
-	})
-	err := v.syncLocal(t, func(sync *replica.Sync) { sync.StartAfterRepairs(position, (*replica.Sync).StartCheckpoint) })
-	if peerErr := group.Wait(t); err != nil {
-		return v.handleDiskError(err)
-	} else if peerErr != nil || c.isDetached() {
-		return errLinkLost
+	if !faultpoint.IsActive("clean-without-peer-position") {
+		v.Replica.NotePeerPosition(position)
 	}
-	v.Replica.FinishCheckpoint(position)
-	c.notify(wire.Header{Type: wire.Synced, Position: position})
-	return nil
+	v.comparison.compared.RemoveSet(compared)
+	compared.RetainSet(v.Replica.GetSets().Dirty)
+	for run := range compared.Runs(v.GetBlocks()) {
+		v.Replica.ClearDirty(run)
+	}
+	return v.handleDiskError(v.Replica.Advance(t, position))
 }
 
-// startCheckpoint runs a checkpoint for a guest that writes much and does not flush, unless one is running.
-func (v *Volume) startCheckpoint() {
-	c := v.caller
-	if c == nil || v.isCheckpointing {
-		return
-	}
-	v.isCheckpointing = true
-	v.startActiveTask(func(t *task.Task) {
-		t.Await(v.Defer) // The caller has yet to send its write.
-		if v.caller == c {
-			if err := v.Checkpoint(t); err != nil && v.caller == c {
-				v.link.fail(err)
-			}
-		}
-		v.isCheckpointing = false
-	})
+// reservePosition returns the position of a request that is sent or logged before the next write.
+func (v *Volume) reservePosition() replica.Position {
+	v.Replica.Reach(v.Replica.GetPosition() + 1)
+	return v.Replica.GetPosition()
 }
 
-// AwaitPeerCheckpoint returns once the peer has learned of the latest checkpoint, whose last frame has no reply.
-func (v *Volume) AwaitPeerCheckpoint(t *task.Task) (err error) {
+// FinishMerge follows a SaveProgress after the comparison of every unsynced block.
+func (v *Volume) FinishMerge(t *task.Task) error {
+	if v.link == nil {
+		return ErrNoLink // The node may have written alone since.
+	}
 	if v.caller != nil {
-		_, err = v.caller.run(t, wire.Header{Type: wire.Sync, Position: v.Replica.GetCheckpoint()}, nil, nil)
+		v.comparison.roles = [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed}
 	}
-	return err
+	if v.Replica.GetCondition() == volumestate.Current {
+		return nil
+	}
+	return v.handleDiskError(v.Replica.SetCondition(t, volumestate.Current))
 }
 
 // handleDiskError returns err, and gives up the disk unless this node is the only authority.
 func (v *Volume) handleDiskError(err error) error {
-	if err != nil && !v.policy.RequiresSyncBeforeAck {
+	if err != nil && !v.policy.IsListedAlone() {
 		v.failDisk(err)
 	}
-	return err
-}
-
-// syncLocal makes the completed writes and their records durable on this node, with a Sync that start begins.
-func (v *Volume) syncLocal(t *task.Task, start func(*replica.Sync)) (err error) {
-	t.Await(func(resume func()) {
-		var sync replica.Sync
-		sync.Bind(v.Replica, func(result error) {
-			err = result
-			v.Defer(resume)
-		})
-		start(&sync)
-	})
-	return err
-}
-
-// CountUnsynced returns the number of blocks that await a comparison. Without a link, that includes the writes since the last checkpoint.
-func (v *Volume) CountUnsynced() int64 {
-	if v.caller != nil {
-		return v.unsynced.Count()
-	}
-	if v.link != nil {
-		return v.Replica.CountAwaitingMerge()
-	}
-	return v.Replica.CountDifferences()
-}
-
-// GetUnsynced returns the blocks that await a comparison, or without a link a check against the log.
-// The caller must not change the set, nor use it after a wait.
-func (v *Volume) GetUnsynced() *rangeset.Set { return v.unsynced }
-
-// GetDeferred is GetUnsynced for the blocks whose comparison does not keep the pair from being in sync.
-func (v *Volume) GetDeferred() *rangeset.Set { return v.deferred }
-
-// noteFailedWrite schedules the comparison of blocks, since either node may hold the write or a part of it.
-func (v *Volume) noteFailedWrite(blocks rangeset.Range) {
-	v.unsynced.Add(blocks)
-	v.failedWriteCount++
-}
-
-// MarkAllUnsynced durably makes the whole volume await a comparison.
-func (v *Volume) MarkAllUnsynced(t *task.Task) error {
-	err := v.Replica.MarkAll(t, blockset.Dirty)
-	v.noteFailedWrite(v.GetBlocks())
 	return err
 }

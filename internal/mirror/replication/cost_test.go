@@ -12,6 +12,9 @@ import (
 	"twindisk/internal/base/cpu"
 )
 
+// requestInterval is the virtual time between two requests.
+const requestInterval = 50 * time.Microsecond
+
 // nullWorkload sends one request at a time to a result of newNullPair, with the offsets and flushes of the profile peak-4k.
 type nullWorkload struct {
 	primary, secondary         *nullNode
@@ -55,15 +58,15 @@ func (w *nullWorkload) executeRequest(v *Volume, op block.Op, offset int64) {
 	start, secondaryTime := cpu.ReadClock(), time.Duration(0)
 	v.Admit(&w.request)
 	v.Submit(&w.request)
-	w.primary.runCallbacks()
-	for w.secondary.callbacks.Len() > 0 {
+	w.primary.RunFor(requestInterval)
+	for duration := requestInterval; !w.secondary.IsIdle(); duration = 0 {
 		secondaryStart := cpu.ReadClock()
-		w.secondary.runCallbacks()
+		w.secondary.RunFor(duration)
 		secondaryTime += cpu.ReadClock() - secondaryStart
-		w.primary.runCallbacks()
+		w.primary.RunFor(0)
 	}
 	v.Release(&w.request)
-	w.primary.runCallbacks()
+	w.primary.RunFor(0)
 	w.primaryTime += cpu.ReadClock() - start - secondaryTime
 	w.secondaryTime += secondaryTime
 }

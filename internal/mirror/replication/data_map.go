@@ -5,9 +5,9 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/datamap"
-	"twindisk/internal/storage/format4/writelog"
 )
 
 // Layout tells a scan which blocks it must read.
@@ -43,11 +43,11 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	v.activeCount++
 	defer v.endActivity()
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
-	c, failedWriteCount, errorCount := v.caller, v.failedWriteCount, v.shared.Replicas.DiskErrors.Load()
+	c := v.caller
 	if !localOnly && c == nil {
 		return Layout{}, ErrNoLink
 	}
-	position, peer := v.Replica.GetPosition(), datamap.Map{End: blocks.End()}
+	peer := datamap.Map{End: blocks.End()}
 	var group task.Group
 	if !localOnly {
 		group.Go(t, 1, func(t *task.Task) error {
@@ -58,20 +58,25 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 			return err
 		})
 	}
-	local, err := v.mapForScan(t, blocks)
+	own, err := v.mapForScan(t, blocks)
 	if peerErr := group.Wait(t); peerErr != nil {
 		return Layout{}, peerErr
 	} else if err != nil {
 		return Layout{}, err
 	}
-	layout := Layout{Covered: rangeset.Between(blocks.First, min(local.End, peer.End))}
-	layout.Data = datamap.Merge(layout.Covered, local, peer)
-	if v.isSourceLost {
-		for run := range v.unsynced.Runs(layout.Covered) {
+	layout := Layout{Covered: rangeset.Between(blocks.First, min(own.End, peer.End))}
+	layout.Data = datamap.Merge(layout.Covered, own, peer)
+	// A hole proves nothing where the source has lost its checksums, or while a write to it has failed.
+	sets := v.Replica.GetSets()
+	for run := range sets.Open.Runs(layout.Covered) {
+		layout.Data.Add(run)
+	}
+	if c == nil || v.comparison.roles[local] == recovery.PeerListed {
+		for run := range sets.Bad.Runs(layout.Covered) {
 			layout.Data.Add(run)
 		}
 	}
-	for index, missing := range []rangeset.Range{local.Missing, peer.Missing} {
+	for index, missing := range []rangeset.Range{own.Missing, peer.Missing} {
 		if node := v.shared.Self ^ block.NodeID(index); missing.Count > 0 {
 			layout.Reports = append(layout.Reports, v.newReport(missing, divergence.SizeMismatch, &node, false))
 		}
@@ -82,10 +87,8 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	switch {
 	case !localOnly && c.isDetached():
 		return Layout{}, errLinkLost
-	case v.failedWriteCount != failedWriteCount || v.shared.Replicas.DiskErrors.Load() != errorCount:
-		// A write that failed meanwhile may have filled a hole on one node.
-	case !localOnly || v.isStandalone():
-		v.acceptHoles(layout, local.HasUnknownSums || peer.HasUnknownSums, position)
+	case !localOnly:
+		v.acceptHoles(layout, own.HasUnknownSums || peer.HasUnknownSums)
 	}
 	return layout, nil
 }
@@ -94,40 +97,33 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 func (v *Volume) FindUnsyncedHoles(t *task.Task, blocks rangeset.Range) (holes *rangeset.Set, end int64, err error) {
 	v.activeCount++
 	defer v.endActivity()
-	if holes, end, err = v.Replica.FindHoles(t, blocks); err == nil {
+	if holes, end, err = v.Replica.Image.FindHoles(t, blocks); err == nil {
 		holes.RetainSet(v.GetUnsynced())
 	}
 	return holes, end, err
 }
 
-// acceptHoles records that the holes of layout are in sync and read as zeros, as of position.
-func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writelog.Position) {
-	if !hasUnknownSums && !v.unsynced.Overlaps(layout.Covered) && !v.deferred.Overlaps(layout.Covered) {
+// acceptHoles records that the holes of layout are in sync and read as zeros.
+func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool) {
+	awaitsComparison := func(blocks rangeset.Range) bool {
+		return hasUnknownSums || v.GetUnsynced().Overlaps(blocks) || v.GetDeferred().Overlaps(blocks)
+	}
+	if !awaitsComparison(layout.Covered) {
 		return
 	}
 	for hole := range datamap.ListHoles(layout.Covered, layout.Data) {
-		switch {
-		case v.caller == nil:
-			v.markCertain(hole, position)
-		case hasUnknownSums || v.unsynced.Overlaps(hole) || v.deferred.Overlaps(hole):
-			v.Replica.AcceptHole(hole)
-			v.markCompared(hole, wire.Hole)
+		if awaitsComparison(hole) {
+			v.markCompared(hole, true)
 		}
 	}
 }
 
-// markCompared tells both replicas that blocks are equal.
-func (v *Volume) markCompared(blocks rangeset.Range, flags wire.Flags) {
-	v.unsynced.Remove(blocks)
-	v.deferred.Remove(blocks)
-	v.Replica.MarkCompared(blocks)
-	v.caller.notify(wire.Header{Type: wire.Compared, Flags: flags, Blocks: blocks})
-}
-
-// markCertain tells a sole replica that its table describes blocks, whatever the writes up to position did.
-func (v *Volume) markCertain(blocks rangeset.Range, position writelog.Position) {
-	for run := range v.unsynced.Runs(blocks) {
-		v.Replica.MarkCertain(run, position+1)
-	}
-	v.unsynced.Remove(blocks)
+// AcceptAllHoles gives each hole of an adopted image that no guest has used the checksum of zeros, on a node without its peer.
+func (v *Volume) AcceptAllHoles(t *task.Task) error {
+	return datamap.Walk(t, v.GetBlocks(), v.Replica.MapData, func(part rangeset.Range, data *rangeset.Set) error {
+		for hole := range datamap.ListHoles(part, data) {
+			v.Replica.AcceptHole(hole)
+		}
+		return nil
+	})
 }

@@ -68,10 +68,9 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 			op.header.Flags |= wire.KeepAllocated
 		}
 	}
-	// A write must not resolve a report unless it outlasts a power loss too.
-	if op.rewrittenBlocks = v.findRewrittenBlocks(request); request.FUA || op.rewrittenBlocks.Count > 0 {
-		op.header.Flags |= wire.FUA
-	}
+	// A write must not resolve a report unless it outlasts a restore too.
+	op.rewrittenBlocks = v.findRewrittenBlocks(request)
+	op.isFUA = request.FUA || op.rewrittenBlocks.Count > 0
 	return op
 }
 
@@ -126,8 +125,8 @@ func (v *Volume) startOperation(op *operation) {
 	case op.request.Op == block.OpExtents:
 		v.Go(func(t *task.Task) { v.listExtents(t, op) })
 	default:
-		// The order in which operations are sent defines the epochs on both nodes. A
-		// flush therefore waits until earlier writes, which may wait for a lock, are sent.
+		// The order in which operations reach the primary defines the epochs. A flush
+		// therefore waits until earlier writes, which may wait for a lock, are there.
 		op.inSendOrder = true
 		v.sendOrder.Enter(op, op.isFlush())
 	}
@@ -186,14 +185,6 @@ func (v *Volume) complete(op *operation, err error) {
 	if op.donor != nil {
 		v.completePart(op.donor, err)
 	}
-	if v.lostBlocks != nil && op.isFlush() && err == nil {
-		v.Go(func(t *task.Task) { v.completeFlushAfterLostWrites(t, op) })
-		return
-	}
-	if err == nil && v.countZeroing(op) {
-		v.Go(func(t *task.Task) { v.completeZeroingAfterCheckpoint(t, op) })
-		return
-	}
 	v.completePart(op, err)
 }
 
@@ -202,9 +193,6 @@ func (v *Volume) completePart(op *operation, err error) {
 	if op.err = cmp.Or(op.err, err); op.awaitsRecipient {
 		op.awaitsRecipient = false
 		return
-	}
-	if op.isSplit && op.lossCount < v.lossCount {
-		op.err = cmp.Or(op.err, block.ErrIO)
 	}
 	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
@@ -229,7 +217,6 @@ func (v *Volume) acknowledgeRequest(op *operation) {
 // zeroing for the rest. They run under the lock and the send order of parent.
 func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 	var err error
-	v.markSplit(parent)
 	for _, part := range splitZeroing(parent.request) {
 		op := v.prepareOperation(part)
 		op.abortCount = parent.abortCount
@@ -295,7 +282,7 @@ func (v *Volume) listExtents(t *task.Task, op *operation) {
 // collectUncompared returns the part of blocks that awaits a comparison, for which the peer may have data.
 func (v *Volume) collectUncompared(blocks rangeset.Range) *rangeset.Set {
 	uncompared := &rangeset.Set{}
-	for _, set := range []*rangeset.Set{v.unsynced, v.deferred} {
+	for _, set := range []*rangeset.Set{v.GetUnsynced(), v.GetDeferred()} {
 		var within rangeset.Set
 		within.Add(blocks)
 		within.RetainSet(set)

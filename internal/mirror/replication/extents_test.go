@@ -14,8 +14,8 @@ import (
 // A resync may copy a block after the image and the table were mapped, and before the reply.
 func TestBlockStatusListsBlocksThatAwaitAComparisonAtAnyTimeOfTheRequest(t *testing.T) {
 	for setName, getSet := range map[string]func(*Volume) *rangeset.Set{
-		"unsynced": func(v *Volume) *rangeset.Set { return v.unsynced },
-		"deferred": func(v *Volume) *rangeset.Set { return v.deferred },
+		"unsynced": func(v *Volume) *rangeset.Set { return &v.comparison.unsynced },
+		"deferred": func(v *Volume) *rangeset.Set { return &v.comparison.deferred },
 	} {
 		for timeName, isListedAtStart := range map[string]bool{"at the start": true, "at the end": false} {
 			t.Run(setName+" "+timeName, func(t *testing.T) {
@@ -23,7 +23,7 @@ func TestBlockStatusListsBlocksThatAwaitAComparisonAtAnyTimeOfTheRequest(t *test
 				v, set := f.volume, getSet(f.volume)
 				request := &block.Request{Op: block.OpExtents, Length: testBlockCount * block.Size}
 				require.NoError(t, f.run(func(t *task.Task) error {
-					v.policy.Serve = true
+					v.policy.Serve, v.caller = true, &caller{}
 					v.shared.LeaseExpiry.Store(math.MaxInt64)
 					if isListedAtStart {
 						set.Add(testBlocks)

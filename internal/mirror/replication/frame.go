@@ -16,7 +16,7 @@ type frame struct {
 	buffer  []byte
 	channel *channel
 
-	// These belong to the volume's executor. request is nil until the secondary has recorded the frame.
+	// These belong to the volume's executor. request is nil until the secondary has started the frame.
 	payload payloadState
 	request *peerRequest
 	// isDiscarded means that only a lane still uses the frame.

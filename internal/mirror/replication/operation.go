@@ -8,7 +8,7 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/replica"
 )
 
 // operation is one guest request on the primary. All volumes reuse the same operations, whose callbacks are bound once.
@@ -19,13 +19,10 @@ type operation struct {
 	lock  lockOwner
 	read  replica.Read
 	write replica.Write
-	sync  replica.Sync
 	call  peerCall
 	sums  [wire.MaxBlockCount]checksum.Sum
-	// onSynced receives the result of the sync of a write or a flush.
-	onSynced    func(error)
-	onWritten   func(error)
-	onRead      func(replica.ReadResult)
+	// onLocalDone receives the result of the local write or sync.
+	onLocalDone func(error)
 	onFillEdges func()
 }
 
@@ -57,11 +54,9 @@ type operationState struct {
 	err                    error
 	abortCount             uint64
 	holdsLock, inSendOrder bool
-	// isSplit means that the request is written in several parts, and lossCount is countLocalLosses before the first.
-	isSplit   bool
-	lossCount uint64
-	// wasRecorded means that an attempt has reached the log, so either disk may hold the write.
-	wasRecorded bool
+	isFUA                  bool
+	// failedDecisionCount counts the decisions that have left an open record under the write.
+	failedDecisionCount int
 	// rewrittenBlocks is the result of findRewrittenBlocks when the request was admitted.
 	rewrittenBlocks rangeset.Range
 }
@@ -72,9 +67,6 @@ func (v *Volume) newOperation() *operation {
 		op.bindCallbacks()
 	}
 	op.volume, op.operationState = v, operationState{account: v.account}
-	op.read.Bind(v.Replica, op.onRead)
-	op.write.Bind(v.Replica, op.onWritten)
-	op.sync.Bind(v.Replica, op.onSynced)
 	return op
 }
 
@@ -86,9 +78,9 @@ func (op *operation) bindCallbacks() {
 	op.lock = lockOwner{onGrant: func() { op.volume.handleLock(op) }, op: op}
 	op.onFillEdges = func() { op.volume.fillEdges(op) }
 	op.call.onReply = func() { op.volume.primary.advance(op) }
-	op.onSynced = func(err error) { op.volume.primary.endLocal(op, err) }
-	op.onWritten = func(err error) { op.volume.primary.handleWritten(op, err) }
-	op.onRead = func(result replica.ReadResult) { op.volume.handleRead(op, result) }
+	op.onLocalDone = func(err error) { op.volume.primary.endLocal(op, err) }
+	op.write.OnDone = op.onLocalDone
+	op.read.OnDone = func(result replica.ReadResult) { op.volume.handleRead(op, result) }
 }
 
 func (v *Volume) freeOperation(op *operation) {

@@ -7,9 +7,8 @@ import (
 
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
-	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/recovery"
+	"twindisk/internal/storage/replica"
 )
 
 // This file guards the jobs of an adoption. The origin's checksums are stored before any block is copied, so they show
@@ -23,8 +22,8 @@ func (r *reconciliation) checkOrigin() error {
 	if r.job.Origin == nil {
 		return nil
 	}
-	index := slices.IndexFunc(r.copies[r.getSide(*r.job.Origin)], func(found recovery.Copy) bool {
-		return !found.IsUnreadable && found.Stored != checksum.Unknown && found.Stored != found.Actual
+	index := slices.IndexFunc(r.copies[r.getSide(*r.job.Origin)], func(found replica.Copy) bool {
+		return !found.IsUnreadable && found.Stored != checksum.Unknown && found.Stored != found.Content
 	})
 	if index >= 0 {
 		return fmt.Errorf("%w: block %d does not match its checksum", ErrOriginChanged, r.job.Blocks.First+int64(index))
@@ -32,36 +31,28 @@ func (r *reconciliation) checkOrigin() error {
 	return nil
 }
 
-// isOriginUnconfirmed reports that no checksum confirms the origin's copy of the block at index within the job.
-func (r *reconciliation) isOriginUnconfirmed(index int) bool {
-	if r.job.Origin == nil || r.caller == nil {
-		return false
-	}
-	found := &r.copies[r.getSide(*r.job.Origin)][index]
-	return found.IsUnreadable || found.Stored == checksum.Unknown
-}
-
 // storeOriginSums runs a job with ChecksumsOrigin.
 func (r *reconciliation) storeOriginSums(t *task.Task, memory *scanMemory) (outcome Outcome, err error) {
-	copies := r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, r.job.MayDecline, &memory.local)
+	copies := r.volume.examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, r.job.MayDecline, memory)
 	if copies == nil {
 		return outcome, ErrSlowBlocks
 	}
-	r.copies[recovery.Local] = copies
+	r.copies[local] = copies
 	if err := r.checkOrigin(); err != nil {
 		return outcome, err
 	}
 	var missing rangeset.Set
 	for index, found := range copies {
 		blocks := rangeset.Range{First: r.job.Blocks.First + int64(index), Count: 1}
-		if r.sums[index] = found.Actual; found.IsUnreadable {
+		r.sums[local][index] = found.Content
+		if found.IsUnreadable {
 			outcome.Unsettled = append(outcome.Unsettled, blocks)
 		} else if found.Stored == checksum.Unknown {
 			missing.Add(blocks)
 		}
 	}
 	for blocks := range missing.Runs(r.job.Blocks) {
-		if err := r.write(t, recovery.Local, wire.Header{Type: wire.SetSums, Blocks: blocks}, 0, nil); err != nil {
+		if err := r.settle(t, local, plannedRun{blocks: blocks}, nil); err != nil {
 			return outcome, err
 		}
 	}

@@ -112,7 +112,6 @@ func (v *Volume) handOverTail(donor, recipient *operation) {
 	if faultpoint.IsActive("acknowledge-before-recipient") {
 		recipient.donor, donor.awaitsRecipient = nil, false
 	}
-	v.markSplit(donor)
 	donor.dropLastBlock()
 	v.locks.Shrink(&donor.lock, donor.header.Blocks)
 }

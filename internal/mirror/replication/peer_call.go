@@ -3,12 +3,14 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/fifo"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/replica"
 )
 
 // errLinkLost fails a request whose link has ended.
@@ -18,17 +20,19 @@ var errLinkLost = fmt.Errorf("%w any more", ErrNoLink)
 // They then delay no other volume's, and other cores encrypt them.
 const deepQueueLength = 8
 
-// peerCall is a request that awaits the secondary's replies.
+// closeDelay bounds the time for which the peer is not told that a record is closed.
+const closeDelay = 10 * time.Millisecond
+
+// peerCall is a request that awaits the secondary's reply.
 type peerCall struct {
-	// isReceived allows the local write, and isDone the acknowledgement.
-	isReceived, isDone bool
-	status             uint64
-	reply              []byte
+	isDone bool
+	status uint64
+	reply  []byte
 	// writeBytes is the size of the payload, and lane has borrowed that unless it is nil.
 	writeBytes int
 	lane       *lane
 	stallToken uint32
-	// onReply follows each reply, and the end of the link if that precedes Done.
+	// onReply follows Done, or the end of the link if that comes first.
 	onReply func()
 }
 
@@ -40,9 +44,35 @@ type caller struct {
 	lastSequence uint64
 	// pendingCount counts the requests that await their Done.
 	pendingCount int
-	// fragmentReportCount and hasVolumeReport belong to boundFragmentReports.
-	fragmentReportCount int
-	hasVolumeReport     bool
+	// closedPosition is that of the latest request. While isCloseScheduled, a timer will call onCloseDue.
+	closedPosition   replica.Position
+	isCloseScheduled bool
+	onCloseDue       func()
+}
+
+func newCaller(link *channel) *caller {
+	c := &caller{channel: link}
+	c.onCloseDue = func() {
+		c.isCloseScheduled = false
+		if c.volume.Replica.GetClosedPosition() > c.closedPosition {
+			c.notify(wire.Header{Type: wire.Close})
+		}
+	}
+	return c
+}
+
+// scheduleClose tells the peer of the closed records, unless a request does so first.
+func (c *caller) scheduleClose() {
+	if !c.isCloseScheduled {
+		c.isCloseScheduled = true
+		c.volume.After(closeDelay, c.onCloseDue)
+	}
+}
+
+func (c *caller) sendRequest(next outgoingFrame) {
+	c.closedPosition = c.volume.Replica.GetClosedPosition()
+	next.header.ClosedPosition = c.closedPosition
+	c.send(next)
 }
 
 // start sends a request, whose sums and payload stay valid until Done or until the link ends.
@@ -51,12 +81,12 @@ func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum,
 	*call = peerCall{onReply: call.onReply, writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
 	header.Sequence = c.lastSequence
 	c.calls.Push(call)
-	c.send(outgoingFrame{header: *header, sums: sums, payload: payload, call: call, prefersLane: c.pendingCount >= deepQueueLength})
+	c.sendRequest(outgoingFrame{header: *header, sums: sums, payload: payload, call: call, prefersLane: c.pendingCount >= deepQueueLength})
 	c.pendingCount++
 }
 
 // notify sends a request that gets no reply.
-func (c *caller) notify(header wire.Header) { c.send(outgoingFrame{header: header}) }
+func (c *caller) notify(header wire.Header) { c.sendRequest(outgoingFrame{header: header}) }
 
 // run sends a request, and returns the payload of its Done.
 func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
@@ -77,11 +107,7 @@ func (c *caller) beginCall(call *peerCall, header *wire.Header, sums []checksum.
 func (c *caller) awaitCall(t *task.Task, call *peerCall, header *wire.Header) ([]byte, error) {
 	if !call.isDone && !c.isDetached() {
 		t.Await(func(resume func()) {
-			call.onReply = func() {
-				if call.isDone || c.isDetached() {
-					c.volume.Defer(resume)
-				}
-			}
+			call.onReply = func() { c.volume.Defer(resume) }
 		})
 	}
 	switch {
@@ -89,7 +115,7 @@ func (c *caller) awaitCall(t *task.Task, call *peerCall, header *wire.Header) ([
 		return nil, errLinkLost
 	case call.status == wire.StatusOK:
 		return call.reply, nil
-	case header.Type == wire.Sync:
+	case header.Type == wire.Advance:
 		c.failPeer(call.status)
 		return nil, errLinkLost
 	case call.status == wire.StatusNoSpace:
@@ -143,18 +169,12 @@ func (c *caller) handleReply(answer *reply) {
 		c.fail(fmt.Errorf("unexpected reply to request %d", answer.sequence))
 		return
 	}
-	if !call.isReceived {
-		call.isReceived = true
-		c.volume.AnnounceWork(call.writeBytes)
+	c.removeCall(answer.sequence)
+	c.pendingCount--
+	c.volume.PeerStall.End(call.stallToken)
+	if call.lane != nil {
+		call.lane.inFlightBytes.Add(-int64(call.writeBytes))
 	}
-	if answer.isDone {
-		c.removeCall(answer.sequence)
-		c.pendingCount--
-		c.volume.PeerStall.End(call.stallToken)
-		if call.lane != nil {
-			call.lane.inFlightBytes.Add(-int64(call.writeBytes))
-		}
-		call.isDone, call.status, call.reply = true, answer.status, answer.payload
-	}
+	call.isDone, call.status, call.reply = true, answer.status, answer.payload
 	call.onReply()
 }

@@ -5,58 +5,80 @@ import (
 	"slices"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/blockset"
-	"twindisk/internal/storage/format4/recovery"
+	"twindisk/internal/storage/replica"
 )
 
-// This file turns the examined copies of a reconciliation into plans. It performs no I/O.
+// This file passes the examined copies of each block to table B or C, and turns the result into a plan. It performs no I/O.
 
-func (r *reconciliation) getSide(node block.NodeID) recovery.Side {
-	return recovery.Side(node ^ r.volume.shared.Self)
+// verdict is what a plan does about its blocks.
+type verdict uint8
+
+const (
+	// useSource serves the source's content, and gives it to a node that has other content.
+	useSource verdict = iota
+	// reject makes the blocks bad.
+	reject
+	// postpone changes nothing, and fails reads until a later job decides.
+	postpone
+	// refer changes nothing, and leaves the choice to an operator.
+	refer
+)
+
+// plan is what is done about a block. Adjacent blocks with equal plans are handled together.
+type plan struct {
+	verdict verdict
+	source  side
+	// needsCopy means that the other side gets the source's content, and keepsOverwritten that its own goes to the quarantine.
+	needsCopy, keepsOverwritten bool
+	// needsSettlement marks the sides whose record, checksum or set of bad blocks must change.
+	needsSettlement [2]bool
+	// cause is that of the report, if any.
+	cause     divergence.Cause
+	isDamaged [2]bool
+	// isUnsynced means that the block awaits a comparison.
+	isUnsynced bool
+	// isOpen means that a listed node has an open record of the block.
+	isOpen bool
+	// acceptsLoss means that an operator has chosen a copy that is not good.
+	acceptsLoss bool
 }
 
-// collectEvidence returns the input of recovery.Decide for the block at index within the job.
-func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMerge bool) {
-	v, blockIndex := r.volume, r.job.Blocks.First+int64(index)
-	b = recovery.Block{IsAlone: r.caller == nil, EraStart: v.Replica.GetPosition().GetEraStart(), IsLastAttempt: r.job.IsLastAttempt}
-	b.IsAboveGuestSize = v.Size() > 0 && blockIndex*block.Size >= v.Size() // The size is 0 until the volume is exported.
-	isUnsynced := v.unsynced.Contains(blockIndex)
-	if b.IsAlone {
-		b.Sides[recovery.Local] = recovery.Evidence{Copy: r.copies[recovery.Local][index], VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}
-		return b, isUnsynced
-	}
-	awaitsMerge = isUnsynced || v.deferred.Contains(blockIndex) || r.job.Origin != nil
-	for side := range b.Sides {
-		e := &b.Sides[side]
-		e.Copy, e.VolumeEvidence = r.copies[side][index], v.evidence[side]
-		e.HasKnownHistory = v.shared.HasKnownHistory[int(v.shared.Self)^side].Load()
-		switch {
-		case r.job.Origin != nil:
-			// An adoption is one write of the origin's whole image to a node that has never held the volume.
-			e.IsListed, e.Sets = recovery.Side(side) == r.getSide(*r.job.Origin), e.Sets&blockset.Rejected
-			if !e.IsListed {
-				e.Sets |= blockset.Outdated
-			}
-		case !isUnsynced || r.hasOnlyChecksum(recovery.Side(side), index):
-			e.IsListed = true // An excluded node is in sync wherever it has missed no write.
-		}
-		// The record lists this node alone until the readmission, which follows the end of the resync.
-		e.HasServedAlone = e.HasServedAlone && v.policy.RequiresSyncBeforeAck
-		if !awaitsMerge {
-			// A comparison has settled the sets and the earlier connections' records, which a node keeps until the next checkpoint.
-			e.Sets &^= blockset.AwaitingMerge | blockset.Defects
-			e.Versions = slices.DeleteFunc(e.Versions, func(version recovery.Version) bool { return version.Position < b.EraStart })
-		}
-	}
-	return b, awaitsMerge
+// plannedRun is adjacent blocks with one plan.
+type plannedRun struct {
+	plan
+	blocks rangeset.Range
+	// keepErr is why the peer could not read the bytes that must be kept before they are overwritten.
+	keepErr error
 }
 
-// hasOnlyChecksum reports that side has a checksum of the block at index, that the other is an authority which has lost its own, and that neither log lists a write to it.
-func (r *reconciliation) hasOnlyChecksum(side recovery.Side, index int) bool {
-	own, other := &r.copies[side][index], recovery.Evidence{Copy: r.copies[side.GetOpposite()][index], VolumeEvidence: r.volume.evidence[side.GetOpposite()]}
-	return own.Stored != checksum.Unknown && other.IsAuthority() && other.Sets.Has(blockset.LostSum) && !(own.Sets | other.Sets).Has(blockset.Dirty)
+func (r *reconciliation) getSide(node block.NodeID) side { return side(node ^ r.volume.shared.Self) }
+
+// getRoles returns what each side counts for in this job.
+func (v *Volume) getRoles(job *Job) (roles [2]recovery.PeerRole) {
+	switch {
+	case v.caller == nil:
+		roles = [2]recovery.PeerRole{local: recovery.PeerListed, remote: recovery.PeerAbsent}
+	case job.Origin != nil:
+		// An adoption is one write of the origin's whole image to a node that has never held the volume.
+		origin := side(*job.Origin ^ v.shared.Self)
+		roles[origin], roles[origin.getOpposite()] = recovery.PeerListed, recovery.PeerNoSource
+	default:
+		roles = v.comparison.roles
+	}
+	return roles
+}
+
+// getAuthority returns the side that stands for the primary in the tables. That is the peer while this replica is a resync's target.
+func (r *reconciliation) getAuthority() side {
+	if r.roles[local] == recovery.PeerListed {
+		return local
+	}
+	return remote
 }
 
 func (r *reconciliation) planRuns() (runs []plannedRun) {
@@ -65,20 +87,205 @@ func (r *reconciliation) planRuns() (runs []plannedRun) {
 		if last := len(runs) - 1; last >= 0 && runs[last].plan == next {
 			runs[last].blocks.Count++
 		} else {
-			runs = append(runs, plannedRun{next, rangeset.Range{First: r.job.Blocks.First + index, Count: 1}})
+			runs = append(runs, plannedRun{plan: next, blocks: rangeset.Range{First: r.job.Blocks.First + index, Count: 1}})
 		}
 	}
 	return runs
 }
 
+// examinedBlock is one block of a job.
+type examinedBlock struct {
+	copies [2]replica.Copy
+	// sides holds the examined ones, the authority first.
+	sides []side
+}
+
+var sideOrders = [2][]side{local: {local, remote}, remote: {remote, local}}
+
+// planBlock returns the plan for the block at index within the job, and sets its checksums in r.sums.
+func (r *reconciliation) planBlock(index int) plan {
+	b := examinedBlock{sides: sideOrders[r.getAuthority()]}
+	if r.caller == nil {
+		b.sides = b.sides[:1]
+	}
+	isOpen := false
+	for _, s := range b.sides {
+		b.copies[s] = r.copies[s][index]
+		isOpen = isOpen || b.copies[s].OpenPosition != 0 && r.roles[s] == recovery.PeerListed
+	}
+	blockIndex, c := r.job.Blocks.First+int64(index), &r.volume.comparison
+	isUnsynced := isOpen || c.unsynced.Contains(blockIndex) || c.deferred.Contains(blockIndex) || r.job.Origin != nil
+	var p plan
+	var sum checksum.Sum
+	if isOpen {
+		p, sum = r.planOpenBlock(&b)
+	} else {
+		p, sum = r.planClosedBlock(&b, isUnsynced)
+	}
+	if r.job.Chosen != nil && (p.verdict == refer || p.verdict != useSource && r.job.AcceptsLoss) {
+		p, sum = r.planChosenCopy(&b, p, sum)
+	}
+	if p.verdict == useSource && sum == checksum.Zero && r.missedDiscards.Contains(blockIndex) {
+		p.needsCopy = true // It changes only the peer's allocation.
+	}
+	p.isUnsynced, p.isOpen = isUnsynced, isOpen
+	for _, s := range b.sides {
+		r.sums[s][index], p.needsSettlement[s] = r.planSettlement(&b, s, p, sum)
+	}
+	return p
+}
+
+// planOpenBlock applies table B.
+func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
+	listed := b.sides
+	if len(listed) > 1 && r.roles[listed[1]] != recovery.PeerListed {
+		listed = listed[:1]
+	}
+	var input recovery.OpenBlock
+	var newest replica.Position
+	for _, s := range listed {
+		if found := &b.copies[s]; found.OpenPosition > newest {
+			newest, input.New = found.OpenPosition, found.OpenSum
+		}
+	}
+	isClosed := false
+	for _, s := range listed {
+		found := &b.copies[s]
+		added := recovery.OpenCopy{Content: found.Content, IsUnreadable: found.IsUnreadable, IsBad: found.IsBad, Expected: found.Stored}
+		if found.OpenPosition != newest {
+			added.Record, isClosed = recovery.Closed, true
+		} else if found.IsAdopted {
+			added.Record = recovery.Adopted
+		}
+		input.Copies = append(input.Copies, added)
+	}
+	decision := recovery.DecideOpenBlock(input)
+	// An unlisted peer lacks the record, so that must not stay open beyond the resync.
+	mustClose := r.job.precedesWrite || r.job.IsLastAttempt && len(listed) < len(b.sides)
+	if decision.Action == recovery.LeaveOpen && mustClose {
+		decision = recovery.AbandonOpenBlock(input)
+	}
+	switch decision.Action {
+	case recovery.LeaveOpen:
+		return planFailure(b, postpone, input.New), input.New
+	case recovery.MarkBad:
+		return planFailure(b, reject, decision.Sum), decision.Sum
+	case recovery.ChooseNew, recovery.ChoosePrevious, recovery.AcceptTorn:
+	}
+	p := planCopy(b, listed[decision.Source])
+	target := p.source.getOpposite()
+	if decision.Action == recovery.AcceptTorn {
+		p.cause, p.keepsOverwritten = divergence.Unverified, p.needsCopy && len(listed) > 1 && !b.copies[target].IsUnreadable
+	} else if p.needsCopy && len(listed) > 1 && (isClosed || b.copies[target].IsUnreadable) {
+		p.noteDamage(b, target) // A record is closed only once both nodes have the write.
+	}
+	return p, decision.Sum
+}
+
+// planClosedBlock applies table C.
+func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (plan, checksum.Sum) {
+	authority := b.sides[0]
+	own, other := &b.copies[authority], &b.copies[authority.getOpposite()]
+	input := recovery.ClosedBlock{
+		Primary:  recovery.ClosedCopy{Expected: own.Stored, Content: own.Content, IsUnreadable: own.IsUnreadable},
+		Peer:     recovery.ClosedCopy{Expected: other.Stored, Content: other.Content, IsUnreadable: other.IsUnreadable},
+		PeerRole: r.roles[authority.getOpposite()], DoDigestsDiffer: len(b.sides) > 1 && b.doReadableCopiesDiffer(),
+	}
+	// The dirty sets keep a compared block until the next SaveProgress.
+	input.IsDirty = isUnsynced && (own.IsDirty || other.IsDirty || other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty"))
+	input.IsDirty = input.IsDirty || isUnsynced && input.PeerRole == recovery.PeerNoSource
+	decision := recovery.DecideClosedBlock(input)
+	switch decision.Action {
+	case recovery.ReportUndecided:
+		return plan{verdict: refer, cause: divergence.Undecided}, decision.Sum
+	case recovery.FailRead:
+		// A read error may pass, and a rejection would replace the target's checksum or an adopted block's lack of one.
+		mayRetry := own.IsUnreadable && (isUnsynced && !r.job.IsLastAttempt || decision.Sum == checksum.Unknown)
+		if mayRetry {
+			return planFailure(b, postpone, decision.Sum), decision.Sum
+		}
+		return planFailure(b, reject, decision.Sum), decision.Sum
+	case recovery.RepairPrimary:
+		authority = authority.getOpposite()
+	case recovery.Serve, recovery.ServeAndCopy:
+	}
+	p := planCopy(b, authority)
+	if decision.NeedsReport {
+		p.noteDamage(b, p.source.getOpposite())
+	}
+	return p, decision.Sum
+}
+
+func (b *examinedBlock) doReadableCopiesDiffer() bool {
+	return !b.copies[local].IsUnreadable && !b.copies[remote].IsUnreadable && b.copies[local].Digest != b.copies[remote].Digest
+}
+
+// planCopy returns a plan without a report.
+func planCopy(b *examinedBlock, source side) plan {
+	needsCopy := len(b.sides) > 1 && (b.copies[source.getOpposite()].IsUnreadable || b.copies[local].Digest != b.copies[remote].Digest)
+	return plan{verdict: useSource, source: source, needsCopy: needsCopy}
+}
+
+// noteDamage makes p report the copy of target, and keep its bytes.
+func (p *plan) noteDamage(b *examinedBlock, target side) {
+	p.isDamaged[target] = true
+	if b.copies[target].IsUnreadable {
+		p.cause = divergence.ReadError
+	} else {
+		p.cause, p.keepsOverwritten = divergence.ChecksumMismatch, true
+	}
+}
+
+// planFailure returns a plan for a block without a copy that may be served.
+func planFailure(b *examinedBlock, result verdict, expected checksum.Sum) plan {
+	p := plan{verdict: result, cause: divergence.NoGoodCopy}
+	if slices.ContainsFunc(b.sides, func(s side) bool { return b.copies[s].IsUnreadable }) {
+		p.cause = divergence.ReadError
+	}
+	for _, s := range b.sides {
+		p.isDamaged[s] = b.copies[s].IsUnreadable || p.cause == divergence.NoGoodCopy && b.copies[s].Content != expected
+	}
+	return p
+}
+
+// planChosenCopy replaces undecided by the operator's choice, if that is reachable.
+func (r *reconciliation) planChosenCopy(b *examinedBlock, undecided plan, sum checksum.Sum) (plan, checksum.Sum) {
+	source := r.getSide(*r.job.Chosen)
+	if r.caller == nil && (source != local || b.copies[local].IsUnreadable) {
+		return undecided, sum
+	}
+	p := planCopy(b, source)
+	p.cause, p.acceptsLoss = undecided.cause, undecided.verdict != refer
+	p.needsCopy = p.needsCopy || b.copies[source].IsUnreadable // The copy fails, and says why.
+	p.keepsOverwritten = p.needsCopy && !b.copies[source.getOpposite()].IsUnreadable
+	return p, b.copies[source].Content
+}
+
+// planSettlement returns the checksum for the settlement on s, and whether s needs one although its content stays.
+func (r *reconciliation) planSettlement(b *examinedBlock, s side, p plan, sum checksum.Sum) (checksum.Sum, bool) {
+	found := &b.copies[s]
+	switch {
+	case p.verdict == postpone:
+		return sum, false
+	case p.verdict == refer: // An unlisted node's record must not outlast the resync.
+		return found.Content, found.OpenPosition != 0
+	case p.verdict == useSource:
+		return sum, found.OpenPosition != 0 || found.Stored != sum || found.IsBad
+	case !p.isOpen && (r.roles[s] == recovery.PeerListed || faultpoint.IsActive("keep-checksum-of-rejected-block")):
+		return checksum.Lost, !found.IsBad // The table keeps its checksum.
+	case sum == checksum.Lost:
+		return checksum.Unknown, found.OpenPosition != 0 || found.Stored != sum || !found.IsBad
+	}
+	return sum, found.OpenPosition != 0 || found.Stored != sum || !found.IsBad
+}
+
 // checkUnreadableTargets refuses to accept a loss over an unreadable copy, which may be good and cannot be kept in the quarantine.
 func (r *reconciliation) checkUnreadableTargets(runs []plannedRun) error {
 	for _, run := range runs {
-		if !run.acceptsLoss || run.Action != recovery.Overwrite || r.job.OverwritesUnreadable || r.job.DryRun {
+		if !run.acceptsLoss || !run.needsCopy || r.job.OverwritesUnreadable || r.job.DryRun {
 			continue
 		}
-		index := slices.IndexFunc(r.getCopies(run.Source.GetOpposite(), run.blocks), func(found recovery.Copy) bool { return found.IsUnreadable })
-		if index >= 0 {
+		if index := slices.IndexFunc(r.getCopies(run.source.getOpposite(), run.blocks), isUnreadable); index >= 0 {
 			return fmt.Errorf("node %s cannot read block %d, and its copy may be the only good one: check that disk, "+
 				"or add --overwrite-unreadable if the error lasts", r.job.Chosen.Peer(), run.blocks.First+int64(index))
 		}
@@ -86,49 +293,4 @@ func (r *reconciliation) checkUnreadableTargets(runs []plannedRun) error {
 	return nil
 }
 
-func (r *reconciliation) planBlock(index int) plan {
-	b, awaitsMerge := r.collectEvidence(index)
-	isRejected := [2]bool{b.Sides[recovery.Local].Sets.Has(blockset.Rejected), b.Sides[recovery.Peer].Sets.Has(blockset.Rejected)} // Decide changes b.
-	decision, sum := recovery.Decide(&b)
-	if r.isOriginUnconfirmed(index) && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep) {
-		decision = recovery.Decision{Action: recovery.Retry}
-	}
-	blocks := rangeset.Range{First: r.job.Blocks.First + int64(index), Count: 1}
-	hasUndecidedReport := decision.Action == recovery.Overwrite && r.volume.hasUndecidedReport(blocks)
-	if hasUndecidedReport {
-		decision, sum = b.ReviseForUndecidedReport(decision, sum)
-	}
-	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
-	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
-		source := r.getSide(*r.job.Chosen)
-		switch {
-		case !b.IsAlone:
-			decision, sum = recovery.Decision{Action: recovery.Overwrite, Source: source, Cause: decision.Cause, KeepsOverwritten: !b.Sides[source.GetOpposite()].IsUnreadable}, b.Sides[source].Actual
-		case source == recovery.Local && !b.Sides[source].IsUnreadable:
-			decision, sum = recovery.Decision{Action: recovery.Keep, Cause: decision.Cause}, b.Sides[source].Actual
-		}
-	}
-	if decision == (recovery.Decision{}) && sum == checksum.Zero && r.missedDiscards.Contains(blocks.First) {
-		decision = recovery.Decision{Action: recovery.Overwrite, Source: recovery.Local} // It changes only the peer's allocation.
-	}
-	r.sums[index] = sum
-	result := plan{Decision: decision, awaitsMerge: awaitsMerge, requiresKeeping: b.RequiresKeeping(decision), isOfAcceptedImage: isOfAcceptedImage(&b, decision)}
-	result.requiresKeeping = result.requiresKeeping || hasUndecidedReport && b.RequiresKeepingUndecided(decision)
-	result.acceptsLoss = isRefused && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep)
-	for side := range b.Sides {
-		switch e := &b.Sides[side]; {
-		case r.copies[side] == nil || decision.Action == recovery.Refer:
-		case decision.Action == recovery.Retry:
-			// Once the resync has finished, this node counts as in sync, and must not serve an old copy after a failover.
-			result.needsSums[side] = r.job.IsLastAttempt && needsRejection(&b, recovery.Side(side), decision, sum)
-		default:
-			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy && !b.IsAlone || isRejected[side] != (decision.Action == recovery.Reject)
-		}
-	}
-	return result
-}
-
-// needsRejection reports that side, once it is in sync and alone, might serve an old version of a block without a verdict.
-func needsRejection(b *recovery.Block, side recovery.Side, decision recovery.Decision, sum checksum.Sum) bool {
-	return decision.MayLackWrite[side] || !b.Sides[side].IsAuthority() && !b.HasOnlyLegacyProof(side, sum)
-}
+func isUnreadable(found replica.Copy) bool { return found.IsUnreadable }

@@ -2,50 +2,21 @@ package replication
 
 import (
 	"twindisk/internal/base/task"
-	"twindisk/internal/mirror/divergence"
-	"twindisk/internal/storage/format4/blockset"
+	"twindisk/internal/storage/volumestate"
 )
 
-// PrepareForcedPromotion makes the replica of a detached volume an authority as it is. The guests' unfinished
-// requests stay held, and start again once the node serves. isRolledBack is passed to Replica.AcceptContent.
-func (v *Volume) PrepareForcedPromotion(t *task.Task, isRolledBack bool) error {
-	v.primary.restart()
-	v.awaitPreviousLink(t)
-	var reports []divergence.Report
-	for run := range v.Replica.CollectUnverifiable().Runs(v.GetBlocks()) {
-		reports = append(reports, v.newReport(run, divergence.Unverified, nil, false)) // Reads will accept any content there.
+// AcceptContent makes the replica of a detached volume current as it is, on an operator's word. Reads of a block that fails its
+// checksum, or has lost it, still fail. isRolledBack means that the node's whole store may be an earlier state of itself.
+func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
+	if isRolledBack {
+		if err := v.SetCondition(t, volumestate.RolledBack); err != nil {
+			return err
+		}
 	}
-	v.report(reports)
-	if err := v.acceptContent(t, isRolledBack); err != nil {
-		return err
+	if !v.IsCurrent() {
+		if _, err := v.Replica.Checkpoint(t); err != nil { // The condition may be an assumed one.
+			return err
+		}
 	}
-	return v.Disconnect(t)
-}
-
-func (v *Volume) acceptContent(t *task.Task, isRolledBack bool) error {
-	err := v.Replica.AcceptContent(t, isRolledBack)
-	if err == nil && v.isIncomplete.Swap(false) {
-		v.resume()
-	}
-	return err
-}
-
-// MarkCopyProvisional replaces PrepareForcedPromotion for a volume whose first copy is unfinished, and which stays incomplete.
-// The peer may have overwritten the copied blocks since, so they count only if it has lost the volume: see Replica.JoinPeer.
-func (v *Volume) MarkCopyProvisional(t *task.Task) error {
-	v.awaitPreviousLink(t)
-	v.Replica.ClearFailure()
-	// The sync of an earlier write would remove its blocks from the set.
-	if err := v.Disconnect(t); err != nil {
-		return err
-	}
-	return v.Replica.MarkAll(t, blockset.Accepted)
-}
-
-// MarkIncomplete durably records that only the peer has the content of the volume, which no guest has used on this node.
-func (v *Volume) MarkIncomplete(t *task.Task) error {
-	v.isIncomplete.Store(true)
-	v.awaitPreviousLink(t)
-	v.Replica.ClearFailure()
-	return v.Replica.MarkAll(t, blockset.Outdated)
+	return v.SetCondition(t, volumestate.Current)
 }

@@ -8,70 +8,46 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
-	"twindisk/internal/mirror/wire"
-	"twindisk/internal/storage/format4/recovery"
+	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/replica"
 )
 
-// This file saves the bytes that a reconciliation overwrites, and postpones the repairs whose bytes it cannot save.
+// This file saves the bytes that a reconciliation overwrites.
 
 // keepOverwritten saves the bytes that runs are about to overwrite, with one write to the quarantine. If that fails, an
-// operator's repair stops. Any other job sets isPostponed of the runs with requiresKeeping, and executes the rest.
+// operator's repair stops. Any other job goes on, since a checksum has shown those bytes to be wrong.
 func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error {
 	var contents []divergence.Content
-	var unkeptRuns []*plannedRun
 	for index := range runs {
 		run := &runs[index]
-		if r.job.DryRun || !run.KeepsOverwritten || r.hasUnreadable(run.Source, run.blocks) || r.holdsZeros(run.Source.GetOpposite(), run.blocks) {
+		if r.job.DryRun || !run.keepsOverwritten || slices.ContainsFunc(r.getCopies(run.source, run.blocks), isUnreadable) ||
+			!slices.ContainsFunc(r.getCopies(run.source.getOpposite(), run.blocks), holdsData) {
 			continue
 		}
 		overwritten := sliceBlocks(r.job.Buffer, r.job.Blocks.First, run.blocks)
-		if run.Source == recovery.Local {
+		if run.source == local {
 			if overwritten, run.keepErr = r.fetch(t, run.blocks); isLinkError(run.keepErr) {
 				return run.keepErr
 			}
 		}
 		content := divergence.Content{Offset: run.blocks.First * block.Size, Data: overwritten}
 		if !r.volume.hasKept(content) {
-			contents, unkeptRuns = append(contents, content), append(unkeptRuns, run)
+			contents = append(contents, content)
 		}
 	}
 	if len(contents) == 0 {
 		return nil
 	}
 	isKept, err := r.volume.KeepInQuarantine(t, contents)
-	if isKept {
-		return nil
-	}
-	if r.job.Chosen != nil {
+	if !isKept && r.job.Chosen != nil {
 		return errors.Join(errors.New("cannot keep the bytes that the repair would overwrite: make room in the quarantine directory"), err)
-	}
-	for _, run := range unkeptRuns {
-		run.isPostponed = run.requiresKeeping
 	}
 	return nil
 }
 
-// postponeRepair replaces overwrite for a plan with isPostponed. The target keeps its bytes and gets the decided checksums, so its reads
-// fail after a failover, and each later comparison decides the same. It reports whether the job's buffer has the source's content.
-func (r *reconciliation) postponeRepair(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
-	target := p.Source.GetOpposite()
-	hasOtherSums := !slices.EqualFunc(r.getCopies(target, blocks), r.getCopies(p.Source, blocks),
-		func(found, source recovery.Copy) bool { return found.Stored == source.Actual })
-	p.needsSums[target] = false
-	err = r.storeSums(t, p, blocks)
-	if err == nil && (hasOtherSums || p.awaitsMerge) {
-		err = r.write(t, target, wire.Header{Type: wire.SetSums, Blocks: blocks, Flags: wire.Rejects | wire.FUA}, 0, nil)
-	}
-	if err != nil || p.Source == recovery.Local || !r.job.isForGuest {
-		return err == nil && p.Source == recovery.Local, err
-	}
-	fetched, err := r.fetch(t, blocks)
-	copy(sliceBlocks(r.job.Buffer, r.job.Blocks.First, blocks), fetched)
-	return err == nil, err
-}
+func holdsData(found replica.Copy) bool { return found.Content != checksum.Zero }
 
 // listDigests returns a digest of each block of content that is not blank.
 func listDigests(content divergence.Content) (digests []xxh3.Uint128) {

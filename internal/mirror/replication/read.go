@@ -10,8 +10,7 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
-	"twindisk/internal/storage/format4/recovery"
-	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/replica"
 )
 
 // leasePollInterval is how often a finished read looks for a renewed lease.
@@ -27,14 +26,8 @@ func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte
 	if v.isUndecided(blocks) || v.mergesUndecidedBlock(op) {
 		v.startReadRecovery(op) // That reads both copies, so a read of the local one would only delay it.
 	} else {
-		op.read.Start(blocks, buffer)
+		v.Replica.StartRead(&op.read, blocks, buffer)
 	}
-}
-
-// isUndecided reports that blocks must be compared before a guest may see them.
-func (v *Volume) isUndecided(blocks rangeset.Range) bool {
-	awaitsMerge := v.unsynced.Overlaps(blocks) || v.deferred.Overlaps(blocks)
-	return awaitsMerge && v.mayHaveLaterVersion(blocks) && !faultpoint.IsActive("read-uncompared-block")
 }
 
 // mergesUndecidedBlock reports that op is a partial write to a block whose copies may differ although each matches its table.
@@ -50,18 +43,12 @@ func (v *Volume) hasUndecidedReport(blocks rangeset.Range) bool {
 func isUndecidedReport(report divergence.Report) bool { return report.Cause == divergence.Undecided }
 
 func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
-	op.hasReadError = op.read.HasDiskError()
+	op.hasReadError = result == replica.ReadFailed
 	if v.isUndecided(op.readBlocks) || v.mergesUndecidedBlock(op) || result != replica.ReadMatches {
 		v.startReadRecovery(op)
 	} else {
 		v.handleGoodRead(op)
 	}
-}
-
-// mayHaveLaterVersion reports that the comparison which blocks await may replace content that matches the table.
-// A peer that is not listed can supply only a version that this node has recorded, and none if this node has served alone.
-func (v *Volume) mayHaveLaterVersion(blocks rangeset.Range) bool {
-	return v.caller == nil || v.evidence[recovery.Peer].IsListed || !v.evidence[recovery.Local].HasServedAlone && v.Replica.OverlapsRecorded(blocks)
 }
 
 // startReadRecovery fetches, repairs and reports the blocks that failed their check.
@@ -75,7 +62,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 				v.complete(op, block.ErrUnavailable)
 				return
 			}
-			c, isSlow := v.caller, v.Replica.OverlapsSlowRead(op.readBlocks) && !v.mergesUndecidedBlock(op)
+			c, isSlow := v.caller, v.Replica.Image.OverlapsSlowRead(op.readBlocks) && !v.mergesUndecidedBlock(op)
 			if isSlow && c == nil && peerWaitCount < maxPeerWaitCount && v.Now() < v.peerExpectedUntil {
 				// The slow read may have ended the connection, and another one would keep the peer away.
 				if peerWaitCount++; !v.awaitPeer(t, isRefused) {
@@ -105,7 +92,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 			case isLinkError(err):
 			case c != nil && errors.Is(err, ErrPeerFailure):
 				c.fail(err) // A repair has failed. The block is decided again once that node is excluded.
-			case c != nil && err != nil && v.Replica.GetFailure() != nil:
+			case c != nil && err != nil && v.failure != nil:
 				t.WaitUntil(&v.changed, func() bool { return v.caller != c || isRefused() })
 			case (outcome.hasFailedFetch || err != nil && outcome.CopiedBlocks > 0) && fetchRetryCount < maxFetchRetryCount:
 				fetchRetryCount++ // After a copy both nodes hold the content, which is readable even if its checksum cannot be stored.

@@ -119,10 +119,10 @@ func (r *receiver) passFrame(body []byte) error {
 	}
 	target := (*r.link.channels.Load())[header.VolumeID]
 	switch {
-	case header.Type < wire.Received:
+	case header.Type != wire.Done:
 		return r.passRequest(target, body)
 	case target != nil: // Only a deletion detaches a single volume, and the primary does that first.
-		answer := reply{isDone: header.Type == wire.Done, sequence: header.Sequence, status: header.Argument}
+		answer := reply{sequence: header.Sequence, status: header.Argument}
 		answer.payload = append(answer.payload, body...)
 		r.delivery.add(target, event{reply: answer})
 	}

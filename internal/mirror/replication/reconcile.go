@@ -1,21 +1,23 @@
 package replication
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/blockset"
-	"twindisk/internal/storage/format4/recovery"
-	"twindisk/internal/storage/format4/writelog"
+	"twindisk/internal/storage/replica"
 )
+
+// decisionParallelism bounds the concurrent decisions that precede writes.
+const decisionParallelism = 16
 
 // Job asks the primary to compare up to wire.MaxBlockCount blocks on both nodes'
 // media and to act on the differences. Verify, resync, repair and the recovery of a
@@ -28,7 +30,7 @@ type Job struct {
 	Seed   uint64
 	// LocalOnly checks the copy of a node that serves alone against its checksums and its log.
 	LocalOnly bool
-	// IsLastAttempt defers the blocks that get no verdict, so that a resync can finish. Their reads fail on both nodes meanwhile.
+	// IsLastAttempt rejects or defers the blocks that get no verdict, so that a resync can finish. Their reads fail on both nodes meanwhile.
 	IsLastAttempt bool
 	// Origin, if set, is the source of every block, because only it holds the image that is being adopted.
 	Origin *block.NodeID
@@ -48,6 +50,8 @@ type Job struct {
 	DryRun bool
 	// isForGuest means that a guest waits for the content.
 	isForGuest bool
+	// precedesWrite means that a write will replace the blocks, so none may keep an open record.
+	precedesWrite bool
 }
 
 // ErrSlowBlocks ends a Job with MayDecline before it has changed anything. Each of its blocks then needs a Job of its own.
@@ -79,48 +83,57 @@ func (v *Volume) Reconcile(t *task.Task, job Job) (Outcome, error) {
 	return v.reconcileLocked(t, job)
 }
 
+// decideOpenRecords applies table B to the locked blocks that need it.
+func (v *Volume) decideOpenRecords(t *task.Task, blocks rangeset.Range) error {
+	var open rangeset.Set
+	for _, set := range []*rangeset.Set{v.Replica.GetSets().Open, &v.comparison.peerOpen} {
+		for run := range set.Runs(blocks) {
+			open.Add(run)
+		}
+	}
+	var group task.Group
+	for run := open.FindRun(0, wire.MaxBlockCount); run.Count > 0; run = open.FindRun(run.End(), wire.MaxBlockCount) {
+		job := Job{Blocks: run, Seed: uint64(v.Now()), isForGuest: true, precedesWrite: true}
+		group.Go(t, decisionParallelism, func(t *task.Task) error {
+			if !v.isServing() || v.primary.isRestarting {
+				return errLinkLost
+			}
+			job.Buffer = bufferpool.AllocateAligned(int(job.Blocks.Count) * block.Size)
+			_, err := v.reconcileLocked(t, job)
+			return err
+		})
+	}
+	return group.Wait(t)
+}
+
 // reconciliation is the state of one running Job.
 type reconciliation struct {
 	volume *Volume
 	job    Job
 	// caller is nil on a node that serves alone.
 	caller *caller
-	// copies and sums are indexed from the job's first block. sums holds what both tables must contain.
-	copies  [2][]recovery.Copy
-	sums    []checksum.Sum
+	roles  [2]recovery.PeerRole
+	// copies and sums are indexed by side, and from the job's first block. sums holds the checksums of the settlements.
+	copies  [2][]replica.Copy
+	sums    [2][]checksum.Sum
 	outcome Outcome
 	// missedDiscards is the result of findMissedDiscards.
 	missedDiscards rangeset.Set
 }
 
-// plan is what is done about a block. Adjacent blocks with equal plans are handled together.
-type plan struct {
-	recovery.Decision
-	// awaitsMerge means that the block is unsynced or deferred.
-	awaitsMerge bool
-	// acceptsLoss means that an operator has chosen a copy that is not good.
-	acceptsLoss bool
-	// needsSums marks the sides whose tables must change.
-	needsSums [2]bool
-	// keepErr is why the peer could not read the bytes that must be kept before they are overwritten.
-	keepErr error
-	// requiresKeeping is the result of recovery.Block.RequiresKeeping, and isPostponed means that the quarantine has refused those bytes.
-	requiresKeeping, isPostponed bool
-	isOfAcceptedImage            bool
-}
-
-// plannedRun is adjacent blocks with one plan.
-type plannedRun struct {
-	plan
-	blocks rangeset.Range
-}
+// errNoSource ends a job on a volume of which neither replica is known to be current.
+var errNoSource = errors.New("no node is known to hold the volume's latest writes")
 
 func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	memory := scanMemories.Get().(*scanMemory)
 	defer scanMemories.Put(memory)
-	r := &reconciliation{volume: v, job: job, caller: v.caller, sums: memory.sums[:job.Blocks.Count]}
+	r := &reconciliation{volume: v, job: job, caller: v.caller, roles: v.getRoles(&job)}
+	r.sums = [2][]checksum.Sum{memory.sums[local][:job.Blocks.Count], memory.sums[remote][:job.Blocks.Count]}
 	if job.ChecksumsOrigin {
 		return r.storeOriginSums(t, memory)
+	}
+	if r.roles[r.getAuthority()] != recovery.PeerListed {
+		return Outcome{}, errNoSource
 	}
 	if err := r.examine(t, memory); err != nil {
 		return Outcome{}, err
@@ -136,43 +149,46 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.keepOverwritten(t, runs); err != nil {
 		return Outcome{}, err
 	}
-	r.boundFragmentReports(t, runs)
 	r.storeProvisionalReports(t, runs)
-	var err error
-	isReadable := true
-	executeRun := func(t *task.Task, run plannedRun) error {
-		hasContent, isSettled, runErr := r.executePlan(t, run.plan, run.blocks)
+	err := r.executeRuns(t, runs)
+	if !job.DryRun {
+		v.report(r.outcome.Reports)
+	}
+	return r.outcome, err
+}
+
+func (r *reconciliation) executeRuns(t *task.Task, runs []plannedRun) (err error) {
+	isReadable, shared := true, r.volume.shared
+	executeRun := func(t *task.Task, run plannedRun) {
+		hasContent, isSettled, runErr := r.executePlan(t, run)
 		if !isSettled {
 			r.outcome.Unsettled = append(r.outcome.Unsettled, run.blocks)
 		}
 		isReadable, err = isReadable && hasContent, errors.Join(err, runErr)
-		return nil
 	}
 	var copies task.Group
 	for _, run := range runs {
-		if len(runs) > 1 && run.isResyncCopy() && v.shared.tryAddExtraCopy() { // Each waits for the commit of its record, which they then share.
+		if len(runs) > 1 && run.isResyncCopy() && shared.tryAddExtraCopy() { // Their settlements then share a batch.
 			copies.Go(t, len(runs), func(t *task.Task) error {
-				defer v.shared.extraCopyCount.Add(-1)
-				return executeRun(t, run)
+				defer shared.extraCopyCount.Add(-1)
+				executeRun(t, run)
+				return nil
 			})
 		} else {
-			_ = executeRun(t, run)
+			executeRun(t, run)
 		}
 		if isLinkError(err) {
 			break
 		}
 	}
 	_ = copies.Wait(t) // err has their errors.
-	if !job.DryRun {
-		v.report(r.outcome.Reports)
-	}
 	r.outcome.isReadable = isReadable && !isLinkError(err)
-	return r.outcome, err
+	return err
 }
 
 // isResyncCopy reports that p only gives the peer a write that it has missed.
 func (p plan) isResyncCopy() bool {
-	return p.Action == recovery.Overwrite && p.Source == recovery.Local && p.Cause == "" && p.awaitsMerge && !p.isPostponed
+	return p.needsCopy && p.source == local && p.cause == "" && p.isUnsynced
 }
 
 // maxExtraCopies bounds Shared.extraCopyCount. The pacer counts each job as one write, and a guest's write queues behind these too.
@@ -189,12 +205,21 @@ func (s *Shared) tryAddExtraCopy() bool {
 
 func isLinkError(err error) bool { return errors.Is(err, ErrNoLink) }
 
-// checkLink returns an error once the job may change nothing any more. A replica learns of its rollback before the policy changes.
+// checkLink returns an error once the job may change nothing any more.
 func (r *reconciliation) checkLink() error {
-	if v := r.volume; v.caller != r.caller || r.caller == nil && (!v.isStandalone() || v.Replica.GetHealth().IsOutdated) {
+	if v := r.volume; v.caller != r.caller || r.caller == nil && !v.isStandalone() {
 		return errLinkLost
 	}
 	return nil
+}
+
+// examine is Replica.Examine, whose mismatches start a check of the whole image.
+func (v *Volume) examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, mayDecline bool, memory *scanMemory) []replica.Copy {
+	copies := v.Replica.Examine(t, blocks, buffer, seed, mayDecline, &memory.local)
+	if v.IsCurrent() { // Otherwise the resync reads all of it.
+		v.ImageCheck.NoteExamined(blocks, copies)
+	}
+	return copies
 }
 
 func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
@@ -206,13 +231,13 @@ func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
 	if r.caller != nil {
 		r.caller.beginCall(call, &header, nil, nil)
 	}
-	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, r.job.MayDecline, &memory.local)
-	isDeclined := r.copies[recovery.Local] == nil
+	r.copies[local] = r.volume.examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, r.job.MayDecline, memory)
+	isDeclined := r.copies[local] == nil
 	if r.caller != nil {
 		var payload []byte
 		payload, err = r.caller.awaitCall(t, call, &header)
 		if isDeclined = isDeclined || r.job.MayDecline && len(payload) == 0; err == nil && !isDeclined {
-			r.copies[recovery.Peer], err = wire.DecodeCopies(memory.peer[:], payload, r.job.Blocks.Count)
+			r.copies[remote], err = wire.DecodeCopies(memory.peer[:], payload, r.job.Blocks.Count)
 		}
 	}
 	if err = errors.Join(err, r.checkLink()); err == nil && isDeclined {
@@ -221,30 +246,16 @@ func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
 	return err
 }
 
-// executePlan handles blocks, and reports whether the buffer then holds their good content, and whether every reachable copy does.
-func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range) (hasContent, isSettled bool, err error) {
-	v := r.volume
-	var readBackFailure divergence.Cause
+// executePlan reports whether the buffer then holds the good content of the blocks of run, and whether every reachable copy does.
+func (r *reconciliation) executePlan(t *task.Task, run plannedRun) (hasContent, isSettled bool, err error) {
 	switch {
 	case r.job.DryRun:
-		r.addReport(p.Decision, blocks, false)
-		return false, p.Action == recovery.Keep, nil
-	case r.postponesAcceptance(p):
-		v.unsynced.Remove(blocks)
-		return false, false, nil
-	case p.Action == recovery.Retry && r.caller != nil && v.unsynced.Overlaps(blocks) && !r.job.isForGuest && !r.job.IsLastAttempt:
+		r.addReport(run, false)
+		return false, run.verdict == useSource && !run.needsCopy, nil
+	case run.verdict == postpone && r.caller != nil && run.isUnsynced && !r.job.isForGuest && !r.job.IsLastAttempt:
 		return false, false, nil // The resync tries again, and reports nothing yet.
-	case p.isPostponed:
-		hasContent, err = r.postponeRepair(t, p, blocks)
-	case p.Action == recovery.Overwrite:
-		hasContent, err = r.overwrite(t, p, blocks)
-		if err == nil && (p.Cause != "" || r.job.ReadsBack) {
-			readBackFailure, err = r.readBack(t, p.Source, blocks)
-		}
-	default:
-		hasContent = p.Action == recovery.Keep || p.Action == recovery.Refer && r.matchesLocalTable(blocks)
-		err = r.storeSums(t, p, blocks)
 	}
+	hasContent, readBackFailure, err := r.applyPlan(t, run)
 	if err == nil {
 		err = r.checkLink()
 	}
@@ -252,65 +263,59 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 		return false, false, err
 	}
 	r.outcome.hasFailedFetch = r.outcome.hasFailedFetch || errors.Is(err, errRetry)
-	if errors.Is(err, errRetry) && p.awaitsMerge && r.job.Chosen == nil {
+	if errors.Is(err, errRetry) && run.isUnsynced && r.job.Chosen == nil {
 		return false, false, nil
 	}
-	if err == nil && p.acceptsLoss {
-		p.Cause = divergence.AcceptedLoss
+	if err == nil && run.acceptsLoss {
+		run.cause = divergence.AcceptedLoss
 	}
-	isSettled = err == nil && readBackFailure == "" && !p.isPostponed && (p.Action == recovery.Overwrite || p.Action == recovery.Keep)
-	r.addReport(p.Decision, blocks, isSettled && !p.Cause.IsAcceptance())
-	// The record of a failed repair explains the difference at the next attempt, whose plan then has no cause.
-	if p.Action == recovery.Overwrite && (p.Cause == "" || p.Cause.IsAcceptance()) && (readBackFailure != "" || err != nil && !p.awaitsMerge) {
-		failure := recovery.Decision{Cause: cmp.Or(readBackFailure, divergence.ChecksumMismatch)}
-		failure.IsDamaged[p.Source.GetOpposite()] = true
-		r.addReport(failure, blocks, false)
+	isSettled = err == nil && readBackFailure == "" && run.verdict == useSource
+	r.addReport(run, isSettled && !run.cause.IsAcceptance())
+	if readBackFailure != "" && (run.cause == "" || run.cause.IsAcceptance()) {
+		failure := plannedRun{plan: plan{cause: readBackFailure}, blocks: run.blocks}
+		failure.isDamaged[run.source.getOpposite()] = true
+		r.addReport(failure, false)
 	}
-	switch {
-	case err != nil && !p.awaitsMerge && r.job.Chosen == nil:
-		// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
-		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", blocks.First, "error", err)
-		if r.caller != nil && r.hasMarked(blocks) {
-			v.deferred.Add(blocks) // The failed write has voided the comparison that awaited a checkpoint.
-		}
-		return hasContent, false, nil
-	case errors.Is(err, errLocalWrite) && r.mayFinishWithoutLocalCopy():
-		return false, false, r.rejectUnwritable(t, p, blocks)
-	case err != nil:
-		// After a failover to a listed peer, the block might be decided otherwise, unless both copies are equal and good.
-		isFinal := p.Action == recovery.Keep && p.Cause == "" || r.caller == nil || !v.evidence[recovery.Peer].IsListed && !r.mayReturnToLocalWrite(p, blocks)
-		return hasContent && isFinal, false, err
-	case p.awaitsMerge:
-		r.finishComparison(p, blocks)
+	if err != nil {
+		return hasContent && !run.isOpen, false, r.handleFailedPlan(t, run, err)
 	}
+	r.finishComparison(run)
 	return hasContent, isSettled, nil
 }
 
-// mayReturnToLocalWrite reports that p takes the peer's content, and that this node would serve what an interrupted write has left once that peer is gone.
-func (r *reconciliation) mayReturnToLocalWrite(p plan, blocks rangeset.Range) bool {
-	isInterrupted := func(version recovery.Version) bool { return version.Outcome != recovery.Applied }
-	return p.Source == recovery.Peer && slices.ContainsFunc(r.getCopies(recovery.Local, blocks), func(found recovery.Copy) bool {
-		return slices.ContainsFunc(found.Versions, isInterrupted)
-	})
+// handleFailedPlan returns err, unless the job can go on without the repair of run, whose report stays unrepaired.
+func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err error) error {
+	v := r.volume
+	switch isLocalFailure := errors.Is(err, errLocalWrite); {
+	case r.job.Chosen != nil:
+		return err
+	case !run.isUnsynced:
+		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", run.blocks.First, "error", err)
+		return nil
+	case isLocalFailure && !v.policy.IsListedAlone():
+		v.failDisk(err)
+	case isLocalFailure && run.needsCopy && !run.isOpen && r.getAuthority() == local:
+		// This node cannot be excluded until the peer is listed, so the resync must finish. The local table rejects the local copy.
+		if run.needsSettlement[remote] {
+			if err := r.settle(t, remote, run, nil); err != nil {
+				return err
+			}
+		}
+		r.finishComparison(run)
+		return nil
+	}
+	return err
 }
 
-// postponesAcceptance reports that a sole node leaves a torn write until a guest reads it. A peer that returns earlier may supply a known version.
-func (r *reconciliation) postponesAcceptance(p plan) bool {
-	return r.caller == nil && p.Cause == divergence.Unverified && !r.job.isForGuest
-}
-
-// finishComparison follows the execution of p for blocks that await a merge.
-func (r *reconciliation) finishComparison(p plan, blocks rangeset.Range) {
-	switch v := r.volume; {
-	case p.Action != recovery.Retry && r.caller != nil:
-		v.markCompared(blocks, 0)
-	case p.Action != recovery.Retry:
-		v.markCertain(blocks, v.Replica.GetPosition())
-	case r.caller == nil:
-		v.unsynced.Remove(blocks) // Each read decides the block again, unless it matches the table.
-	case r.job.IsLastAttempt:
-		v.unsynced.Remove(blocks)
-		v.deferred.Add(blocks)
+// finishComparison follows the execution of run.
+func (r *reconciliation) finishComparison(run plannedRun) {
+	switch c := &r.volume.comparison; {
+	case r.checkLink() != nil || r.caller == nil || !run.isUnsynced:
+	case run.verdict != postpone:
+		r.volume.markCompared(run.blocks, false)
+	case r.job.IsLastAttempt && run.isOpen:
+		c.unsynced.Remove(run.blocks)
+		c.deferred.Add(run.blocks)
 	}
 }
 
@@ -318,8 +323,8 @@ func (r *reconciliation) finishComparison(p plan, blocks rangeset.Range) {
 func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun) {
 	var reports []divergence.Report
 	for _, run := range runs {
-		if run.Cause != "" && (run.Action == recovery.Overwrite || run.Action == recovery.Keep) && !r.postponesAcceptance(run.plan) {
-			reports = append(reports, r.newReport(run.Decision, run.blocks, false))
+		if run.cause != "" && run.verdict == useSource {
+			reports = append(reports, r.newReport(run, false))
 		}
 	}
 	if store := r.volume.shared.BeforeRepair; len(reports) > 0 && store != nil && !r.job.DryRun && !faultpoint.IsActive("repair-before-report") {
@@ -327,89 +332,22 @@ func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun
 	}
 }
 
-func (r *reconciliation) addReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) {
-	if decision.Cause != "" {
-		r.outcome.Reports = append(r.outcome.Reports, r.newReport(decision, blocks, isRepaired))
-	}
-	if decision.HasMismatch {
-		isDamaged := [2]bool{!decision.IsDamaged[recovery.Local], !decision.IsDamaged[recovery.Peer]}
-		r.addReport(recovery.Decision{Cause: divergence.ChecksumMismatch, IsDamaged: isDamaged}, blocks, isRepaired)
+func (r *reconciliation) addReport(run plannedRun, isRepaired bool) {
+	if run.cause != "" {
+		r.outcome.Reports = append(r.outcome.Reports, r.newReport(run, isRepaired))
 	}
 }
 
-func (r *reconciliation) newReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) divergence.Report {
+func (r *reconciliation) newReport(run plannedRun, isRepaired bool) divergence.Report {
 	var damaged *block.NodeID
-	if side := slices.Index(decision.IsDamaged[:], true); side >= 0 && !decision.IsDamaged[1-side] {
-		damaged = new(r.volume.shared.Self ^ block.NodeID(side))
+	if index := slices.Index(run.isDamaged[:], true); index >= 0 && !run.isDamaged[1-index] {
+		damaged = new(r.volume.shared.Self ^ block.NodeID(index))
 	}
-	return r.volume.newReport(blocks, decision.Cause, damaged, isRepaired)
+	return r.volume.newReport(run.blocks, run.cause, damaged, isRepaired)
 }
 
-func (r *reconciliation) getCopies(side recovery.Side, blocks rangeset.Range) []recovery.Copy {
-	return r.copies[side][blocks.First-r.job.Blocks.First:][:blocks.Count]
-}
-
-func (r *reconciliation) getSums(blocks rangeset.Range) []checksum.Sum {
-	return r.sums[blocks.First-r.job.Blocks.First:][:blocks.Count]
-}
-
-// hasMarked reports that either node had one of blocks in a marked region when it examined them.
-func (r *reconciliation) hasMarked(blocks rangeset.Range) bool {
-	copies := slices.Concat(r.getCopies(recovery.Local, blocks), r.getCopies(recovery.Peer, blocks))
-	return slices.ContainsFunc(copies, func(found recovery.Copy) bool { return found.Sets.Has(blockset.Unresolved) })
-}
-
-func (r *reconciliation) matchesLocalTable(blocks rangeset.Range) bool {
-	for _, found := range r.getCopies(recovery.Local, blocks) {
-		if found.IsUnreadable || found.Actual != found.Stored {
-			return false
-		}
-	}
-	return true
-}
-
-// storeSums gives the decided checksums to each table that needs them.
-func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range) error {
-	header, flags := wire.Header{Type: wire.SetSums, Blocks: blocks}, uint8(0)
-	if p.Action == recovery.Reject || p.Action == recovery.Retry {
-		header.Flags = wire.Rejects | wire.FUA
-	} else if p.Cause == divergence.Unverified || p.acceptsLoss {
-		header.Flags = wire.FUA // A guest may read the content at once, and a later recovery might not accept it again.
-		if r.caller == nil {
-			flags = writelog.Assumes
-		}
-	}
-	for side, isNeeded := range p.needsSums {
-		if isNeeded && (p.Action != recovery.Reject || !faultpoint.IsActive("keep-checksum-of-rejected-block")) {
-			sideHeader := header
-			if p.HasMissedWrite[side] {
-				sideHeader.Flags |= wire.Postpones
-			}
-			if p.MayLackWrite[side] && r.volume.lostBlocks != nil && r.volume.hasSurvivingCopy {
-				sideHeader.Flags |= wire.LacksAcknowledged
-			}
-			if err := r.write(t, recovery.Side(side), sideHeader, flags, nil); err != nil {
-				return err
-			}
-		}
-	}
-	return r.storeFallbacks(t, p, blocks)
-}
-
-// storeFallbacks follows the rejection of good copies, and records their checksums. It changes r.sums.
-func (r *reconciliation) storeFallbacks(t *task.Task, p plan, blocks rangeset.Range) error {
-	side := slices.Index(p.NeedsFallback[:], true)
-	if side < 0 || !p.needsSums[side] {
-		return nil
-	}
-	for index, found := range r.getCopies(recovery.Side(side), blocks) {
-		if p.HasAwaitedFallback {
-			r.getSums(blocks)[index] = r.getCopies(recovery.Side(side).GetOpposite(), blocks)[index].GetNewestSum()
-		} else if !p.HasTornFallback {
-			r.getSums(blocks)[index] = found.Actual
-		}
-	}
-	return r.write(t, recovery.Side(side), wire.Header{Type: wire.SetSums, Blocks: blocks, Flags: wire.Postpones | wire.FUA}, 0, nil)
+func (r *reconciliation) getCopies(s side, blocks rangeset.Range) []replica.Copy {
+	return r.copies[s][blocks.First-r.job.Blocks.First:][:blocks.Count]
 }
 
 // sliceBlocks returns the part of buffer, which starts at block first, that holds blocks.

@@ -12,7 +12,8 @@ import (
 	"twindisk/internal/control/membership"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/recovery"
+	"twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
 )
 
 func TestSoleNodeDecidesNoBlockOnceItIsOutdated(t *testing.T) {
@@ -22,7 +23,7 @@ func TestSoleNodeDecidesNoBlockOnceItIsOutdated(t *testing.T) {
 			v := f.volume
 			f.host.Disk.DamageBlock(testPaths.Image, testBlocks.First)
 			if isOutdated {
-				require.NoError(t, f.run(v.Replica.MarkOutdated))
+				require.NoError(t, f.run(func(t *task.Task) error { return v.SetCondition(t, volumestate.RolledBack) }))
 			}
 			err := f.run(func(t *task.Task) error {
 				v.SetPolicy(Policy{Permission: membership.Permission{Serve: true, IsStandalone: true, RequiresSyncBeforeAck: true}})
@@ -53,13 +54,15 @@ func TestFullQuarantineStopsOnlyRepairByOperator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			shared, content := f.volume.shared, bytes.Repeat([]byte{1}, block.Size)
-			shared.Quarantine = divergence.NewQuarantine(shared.Replicas.Files, "/quarantine", test.limitBytes)
+			shared.Quarantine = divergence.NewQuarantine(f.host.Process().FileSystem(), "/quarantine", test.limitBytes)
 			r := &reconciliation{
 				volume: f.volume, job: Job{Blocks: testBlocks, Buffer: content, Chosen: test.chosen},
-				copies: [2][]recovery.Copy{{{Actual: checksum.Compute(content)}}, {{}}},
+				copies: [2][]replica.Copy{{{Content: checksum.Compute(content)}}, {{}}},
 			}
-			overwrite := plan{Decision: recovery.Decision{Action: recovery.Overwrite, Source: recovery.Peer, KeepsOverwritten: true}}
-			err := f.run(func(t *task.Task) error { return r.keepOverwritten(t, []plannedRun{{overwrite, testBlocks}}) })
+			overwrite := plan{source: remote, needsCopy: true, keepsOverwritten: true}
+			err := f.run(func(t *task.Task) error {
+				return r.keepOverwritten(t, []plannedRun{{plan: overwrite, blocks: testBlocks}})
+			})
 			if test.isStopped {
 				require.ErrorContains(t, err, "make room in the quarantine directory")
 			} else {

@@ -3,7 +3,6 @@ package replication
 import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
-	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
 )
 
@@ -20,39 +19,6 @@ func (v *Volume) ReportRepair(report divergence.Report) divergence.Report {
 	report.Repaired, report.Time = true, v.shared.WallClock()
 	v.report([]divergence.Report{report})
 	return report
-}
-
-// ReportForcedPromotion reports the blocks that a forcibly promoted peer may lack. Unless
-// isPeerIntact says that it holds what it once confirmed, that is the whole volume.
-func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
-	differences := v.Replica.CollectDifferences()
-	differences.AddSet(v.Replica.CollectMarked())
-	if !isPeerIntact {
-		differences.Add(v.GetBlocks())
-	}
-	var reports divergence.Set
-	for run := range differences.Runs(v.GetBlocks()) {
-		reports.Add(v.newReport(run, divergence.ForcedPromotion, nil, false))
-	}
-	v.report(reports.List())
-}
-
-// keepReplayConflicts implements payload.KeepFunc.
-func (v *Volume) keepReplayConflicts(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) (isKept bool) {
-	var damaged *block.NodeID
-	if cause == divergence.ChecksumMismatch {
-		damaged = &v.shared.Self
-	}
-	var reports []divergence.Report
-	for run := range blocks.Runs(v.GetBlocks()) {
-		reports = append(reports, v.newReport(run, cause, damaged, false))
-	}
-	isKept, _ = v.KeepInQuarantine(t, contents) // The quarantine reports its own failures.
-	if v.shared.BeforeRepair != nil && len(reports) > 0 {
-		v.shared.BeforeRepair(t, reports)
-	}
-	v.report(reports)
-	return isKept
 }
 
 func (v *Volume) report(reports []divergence.Report) {

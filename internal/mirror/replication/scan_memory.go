@@ -7,17 +7,16 @@ import (
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/recovery"
-	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/replica"
 )
 
 // scanMemory is what the comparison of one chunk needs on either node. Continuous verify would otherwise cause most garbage collections.
 type scanMemory struct {
 	local replica.Examination
-	peer  [wire.MaxBlockCount]recovery.Copy
-	sums  [wire.MaxBlockCount]checksum.Sum
-	// payload holds the encoded copies, unless they have many versions.
-	payload [2 << 10]byte
+	peer  [wire.MaxBlockCount]replica.Copy
+	sums  [2][wire.MaxBlockCount]checksum.Sum
+	// payload holds the encoded copies.
+	payload [wire.MaxBlockCount * wire.CopySize]byte
 	// readBackBuffer is nil until a repair needs it.
 	readBackBuffer []byte
 }

@@ -9,7 +9,7 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/wire"
-	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/replica"
 )
 
 // This file is the common case of a scan: both copies are equal and match their tables, so nothing is left to decide.
@@ -31,7 +31,7 @@ func (v *Volume) Screen(t *task.Task, job Job) (doubtful []rangeset.Range, err e
 	}
 	memory := screenings.Get()
 	defer screenings.Put(memory)
-	digests := v.Replica.Screen(t, job.Blocks, job.Seed, memory)
+	digests := v.screenLocal(t, job.Blocks, job.Seed, memory)
 	var peerDigests []byte
 	if c != nil {
 		peerDigests, err = c.awaitCall(t, call, &header)
@@ -49,22 +49,26 @@ func (v *Volume) Screen(t *task.Task, job Job) (doubtful []rangeset.Range, err e
 	return v.finishScreen(job, digests, peerDigests), nil
 }
 
+// screenLocal is Replica.Screen, for which a chunk with an earlier mismatch needs Examine too.
+func (v *Volume) screenLocal(t *task.Task, blocks rangeset.Range, seed uint64, memory *replica.Screening) []byte {
+	digests := v.Replica.Screen(t, blocks, seed, memory)
+	for index := range len(digests) / replica.ChunkDigestSize {
+		if v.ImageCheck.HasMismatch(replica.SplitScreen(blocks, index)) {
+			clear(digests[index*replica.ChunkDigestSize:][:replica.ChunkDigestSize])
+		}
+	}
+	return digests
+}
+
 func (v *Volume) finishScreen(job Job, digests, peerDigests []byte) (doubtful []rangeset.Range) {
 	const size = replica.ChunkDigestSize
-	acceptEqual := func(blocks rangeset.Range) {
-		if v.deferred.Overlaps(blocks) && !job.DryRun {
-			v.markCompared(blocks, 0)
-		}
-	}
-	equalFirst := job.Blocks.First
 	for index := range len(digests) / size {
 		chunk, digest := replica.SplitScreen(job.Blocks, index), [size]byte(digests[index*size:])
-		if digest == [size]byte{} || !bytes.Equal(digest[:], peerDigests[index*size:][:size]) || v.unsynced.Overlaps(chunk) {
-			acceptEqual(rangeset.Between(equalFirst, chunk.First))
-			doubtful, equalFirst = append(doubtful, chunk), chunk.End()
+		isListed := v.GetUnsynced().Overlaps(chunk) || v.GetDeferred().Overlaps(chunk)
+		if digest == [size]byte{} || !bytes.Equal(digest[:], peerDigests[index*size:][:size]) || isListed {
+			doubtful = append(doubtful, chunk)
 		}
 	}
-	acceptEqual(rangeset.Between(equalFirst, job.Blocks.End()))
 	return doubtful
 }
 
@@ -75,5 +79,5 @@ func (v *Volume) answerScreen(t *task.Task, header *wire.Header) ([]byte, error)
 	}
 	memory := screenings.Get()
 	defer screenings.Put(memory)
-	return bytes.Clone(v.Replica.Screen(t, header.Blocks, header.Argument, memory)), nil
+	return bytes.Clone(v.screenLocal(t, header.Blocks, header.Argument, memory)), nil
 }

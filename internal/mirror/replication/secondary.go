@@ -11,22 +11,20 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/fifo"
 	"twindisk/internal/base/task"
-	"twindisk/internal/mirror/ordering"
 	"twindisk/internal/mirror/wire"
-	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/format4/writelog"
+	"twindisk/internal/storage/replica"
 )
 
-// secondary executes the requests that arrive on one link. After the link has ended, it still finishes those that it has recorded.
+// secondary executes the requests that arrive on one link. After the link has ended, it still finishes those that it has started.
+//
+// It needs no order among them: the primary sends no write that overlaps an unanswered one, or that follows a flush of one.
 type secondary struct {
 	volume *Volume
 	link   *channel
-	// unrecorded holds the frames that wait for room in the log.
-	unrecorded fifo.Queue[*frame]
-	epochs     ordering.Epochs[*peerRequest]
-	// A checkpoint is finished once both nodes have synced its position.
-	synced, primarySynced writelog.Position
+	// seriesStart is durable on the primary before that sends its first frame.
+	seriesStart replica.Position
+	// unstarted holds the frames that wait for room in the log.
+	unstarted fifo.Queue[*frame]
 
 	free eventloop.Recycler[peerRequest]
 }
@@ -35,39 +33,42 @@ type secondary struct {
 type peerRequest struct {
 	owner *secondary
 	*frame
-	// awaitsPayload means that only the payload on a lane keeps a write from starting.
-	awaitsPayload       bool
-	startedAt           time.Duration
-	write               replica.Write
-	sync                replica.Sync
-	onWritten, onSynced func(error)
+	startedAt time.Duration
+	write     replica.Write
+	onSynced  func(error)
 }
 
-func (f *frame) isWrite() bool {
-	return f.header.Type == wire.Write || f.header.Type == wire.Zero || f.header.Type == wire.SetSums
+// hasPosition reports that the frame takes the next position of its volume.
+func (f *frame) hasPosition() bool {
+	return f.header.Type == wire.Write || f.header.Type == wire.Zero || f.header.Type == wire.SetSums || f.header.Type == wire.Advance
 }
 
-func (f *frame) isOrdered() bool {
-	return f.header.Type == wire.Flush || f.isWrite() && f.header.Flags&wire.Repair == 0
-}
+func (f *frame) isRepair() bool { return f.header.Flags&wire.Repair != 0 }
 
-// AttachSecondary executes the primary's requests on link, until Detach or the end of the link. It follows BeginMerge.
+// AttachSecondary executes the primary's requests on link, until Detach or the end of the link. It follows JoinPeer.
 func (v *Volume) AttachSecondary(link *Link) {
 	v.Detach()
-	s := &secondary{volume: v, link: link.openChannel(v)}
+	s := &secondary{volume: v, link: link.openChannel(v), seriesStart: v.Replica.GetPosition()}
 	if s.link == nil {
 		return
 	}
-	s.epochs.Start = func(request *peerRequest) { request.owner.execute(request) }
 	s.free.Initialize(v.Executor, &v.shared.peerRequests)
 	v.link, v.secondary = s.link, s
 	v.updateWorkingSet()
 }
 
-// detach gives up the frames that are not recorded.
+// detach gives up the frames that have not started.
 func (s *secondary) detach() {
-	for s.unrecorded.Len() > 0 {
-		s.link.release(s.unrecorded.Pop())
+	for s.unstarted.Len() > 0 {
+		s.link.release(s.unstarted.Pop())
+	}
+	s.abandonIfDone()
+}
+
+// abandonIfDone leaves the records open that the primary can no longer close.
+func (s *secondary) abandonIfDone() {
+	if s.link.isDetached() && s.volume.peerRequestCount == 0 {
+		s.volume.Replica.AbandonAll()
 	}
 }
 
@@ -76,13 +77,10 @@ func (s *secondary) newRequest(f *frame) *peerRequest {
 	s.volume.peerRequestCount++
 	request := s.free.Get()
 	if request.owner == nil {
-		request.onWritten = func(err error) { request.owner.handleWritten(request, err) }
-		request.onSynced = func(err error) { request.owner.handleSynced(request, err) }
+		request.write.OnDone = func(err error) { request.owner.handleWritten(request, err) }
+		request.onSynced = func(err error) { request.owner.reply(request, nil, request.owner.checkDiskError(err)) }
 	}
-	request.owner = s
-	request.write.Bind(s.volume.Replica, request.onWritten)
-	request.sync.Bind(s.volume.Replica, request.onSynced)
-	request.frame, request.startedAt, f.request = f, s.volume.Now(), request
+	request.owner, request.frame, request.startedAt, f.request = s, f, s.volume.Now(), request
 	return request
 }
 
@@ -91,29 +89,27 @@ func (s *secondary) release(request *peerRequest) {
 	request.frame = nil
 	s.free.Put(request)
 	s.volume.peerRequestCount--
+	s.abandonIfDone()
 	s.volume.endActivity()
 }
 
 func (s *secondary) handleFrame(f *frame) {
-	if s.unrecorded.Len() == 0 && s.hasRoom(f) {
+	if s.unstarted.Len() == 0 && s.hasRoom(f) {
 		s.startRequest(f)
 		return
 	}
-	s.unrecorded.Push(f)
-	if s.unrecorded.Len() == 1 {
-		s.volume.startActiveTask(s.recordWhenRoomIsMade)
+	s.unstarted.Push(f)
+	if s.unstarted.Len() == 1 {
+		s.volume.startActiveTask(s.startWhenRoomIsMade)
 	}
 }
 
-func (s *secondary) hasRoom(f *frame) bool {
-	needsRoom := f.isWrite() || f.header.Type == wire.Flush || f.header.Type == wire.Checkpoint
-	return !needsRoom || s.volume.Replica.HasRoom()
-}
+func (s *secondary) hasRoom(f *frame) bool { return !f.hasPosition() || s.volume.Replica.HasRoom() }
 
-func (s *secondary) recordWhenRoomIsMade(t *task.Task) {
-	for s.unrecorded.Len() > 0 {
-		if s.hasRoom(s.unrecorded.Peek()) {
-			s.startRequest(s.unrecorded.Pop())
+func (s *secondary) startWhenRoomIsMade(t *task.Task) {
+	for s.unstarted.Len() > 0 {
+		if s.hasRoom(s.unstarted.Peek()) {
+			s.startRequest(s.unstarted.Pop())
 		} else if err := s.volume.Replica.MakeRoom(t); err != nil {
 			s.volume.failDisk(err)
 			s.link.fail(err)
@@ -121,180 +117,130 @@ func (s *secondary) recordWhenRoomIsMade(t *task.Task) {
 	}
 }
 
-// startRequest records a write, which lets the primary write too. Its payload need not have arrived.
+// startRequest starts f, whose payload need not have arrived.
 func (s *secondary) startRequest(f *frame) {
-	local, header := s.volume.Replica, &f.header
-	if header.Blocks.End() > local.GetBlocks().End() || f.isWrite() && header.Position <= local.GetPosition() {
+	own, header := s.volume.Replica, &f.header
+	if header.Blocks.End() > own.GetBlocks().End() || f.hasPosition() && header.Position <= own.GetPosition() {
 		s.link.fail(newFrameError(header))
 		s.link.release(f)
 		return
 	}
-	request := s.newRequest(f)
-	if f.isWrite() {
-		request.write.Entry = newEntry(header, f.getSums())
-		if f.payload == payloadOnLane {
-			s.volume.AnnounceWork(header.PayloadLength) // A further thread then has time to wake up.
+	own.NotePeerPosition(s.seriesStart)
+	own.CloseThrough(header.ClosedPosition)
+	switch header.Type {
+	case wire.Close:
+		s.link.release(f)
+	case wire.Compared:
+		if header.Flags&wire.Hole != 0 {
+			own.AcceptHole(header.Blocks)
 		}
-		local.Record(&request.write)
-		s.sendReply(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
-	} else if header.Type == wire.Flush || header.Type == wire.Checkpoint {
-		local.BeginCheckpoint(header.Position)
+		own.ClearDirty(header.Blocks)
+		s.link.release(f)
+	case wire.Write, wire.Zero, wire.SetSums:
+		s.startWrite(s.newRequest(f))
+	case wire.Flush:
+		if request := s.newRequest(f); faultpoint.IsActive("skip-peer-sync") {
+			request.onSynced(nil)
+		} else {
+			own.Sync(request.onSynced)
+		}
+	case wire.Advance:
+		request := s.newRequest(f)
+		s.volume.Go(func(t *task.Task) { request.onSynced(own.Advance(t, header.Position)) })
+	default:
+		s.startScan(s.newRequest(f))
 	}
-	if f.isOrdered() {
-		s.epochs.Enter(request, header.Type == wire.Flush && !faultpoint.IsActive("no-epoch-wait"))
+}
+
+// startWrite appends the record of a guest's write, while a large payload is still on its way.
+func (s *secondary) startWrite(request *peerRequest) {
+	own, header := s.volume.Replica, &request.header
+	request.write.Record = replica.Record{Position: header.Position, Blocks: header.Blocks, Sums: request.getSums()}
+	if request.isRepair() {
+		own.CloseOverlapping(header.Blocks)
+		own.Reach(header.Position)
 	} else {
-		s.execute(request)
+		own.Append(&request.write)
 	}
+	s.volume.AnnounceWork(header.PayloadLength) // A further thread then has time to wake up.
+	s.applyWrite(request)
 }
 
-// sendReply does not retain payload.
-func (s *secondary) sendReply(header wire.Header, payload []byte) {
-	// A Done implies Received, so it replaces one that has not left yet.
-	if last := len(s.link.outbox) - 1; last >= 0 && s.link.outbox[last].header.Sequence == header.Sequence {
-		s.link.outbox = s.link.outbox[:last]
-	}
-	s.link.send(outgoingFrame{header: header, payload: payload})
-	if len(payload) > 0 {
-		s.link.flush()
-	}
-}
-
-// newEntry returns the record of the write that header announces.
-func newEntry(header *wire.Header, sums []checksum.Sum) writelog.Entry {
-	entry := writelog.Entry{Position: header.Position, Blocks: header.Blocks, Sums: sums}
-	if header.Flags&wire.Repair != 0 {
-		entry.Flags |= writelog.Repair
-	}
-	if header.Flags&wire.Rejects != 0 {
-		entry.Flags |= writelog.Rejects
-	}
-	if header.Flags&wire.LacksAcknowledged != 0 {
-		entry.Flags |= writelog.LacksAcknowledged
-	}
-	if header.Flags&wire.Postpones != 0 {
-		entry.Flags |= writelog.Postpones
-	}
-	if header.Type == wire.SetSums {
-		entry.Flags |= writelog.ChecksumsOnly
-	}
-	return entry
-}
-
-func (s *secondary) handlePayloadEnd(request *peerRequest) {
-	if request.awaitsPayload {
-		s.applyWrite(request)
-	}
-}
-
-// applyWrite starts a write whose epoch has begun, unless its payload has yet to arrive.
+// applyWrite continues a write, unless its payload has yet to arrive.
 func (s *secondary) applyWrite(request *peerRequest) {
-	local, header := s.volume.Replica, &request.header
-	request.awaitsPayload = request.payload == payloadOnLane
-	switch request.payload {
-	case payloadOnLane:
-	case payloadLost:
-		local.Abandon(&request.write)
-		if request.isOrdered() {
-			s.epochs.Leave()
-		}
+	header := &request.header
+	switch {
+	case request.payload == payloadOnLane:
+	case request.payload == payloadLost && request.isRepair():
 		s.release(request)
-	case payloadComplete:
-		if faultpoint.IsActive("acknowledge-before-done") && header.Flags == 0 {
-			s.sendReply(wire.Header{Type: wire.Done, Sequence: header.Sequence}, nil)
+	case request.payload == payloadLost:
+		request.write.Cancel()
+	case request.isRepair():
+		s.volume.Go(func(t *task.Task) {
+			err := s.volume.Replica.Settle(t, newSettlement(header, request.getSums(), request.getPayload()))
+			s.reply(request, nil, s.checkDiskError(err))
+		})
+	default:
+		if faultpoint.IsActive("acknowledge-before-done") {
+			s.link.send(outgoingFrame{header: wire.Header{Type: wire.Done, Sequence: header.Sequence}})
 			header.Sequence = 0
 		}
 		request.write.Data, request.write.KeepAllocated = request.getPayload(), header.Flags&wire.KeepAllocated != 0
-		s.volume.AnnounceWork(header.PayloadLength)
-		local.Apply(&request.write)
+		request.write.Apply()
 	}
-}
-
-func (s *secondary) execute(request *peerRequest) {
-	local, header := s.volume.Replica, &request.header
-	switch header.Type {
-	case wire.Write, wire.Zero, wire.SetSums:
-		s.applyWrite(request)
-		return
-	case wire.Sync:
-		request.sync.StartAfterRepairs(header.Position, (*replica.Sync).StartCheckpoint)
-		return
-	case wire.Flush:
-		if faultpoint.IsActive("skip-peer-sync") {
-			s.handleSynced(request, nil)
-		} else {
-			request.sync.StartAfterRepairs(header.Position, (*replica.Sync).Start)
-		}
-		return
-	case wire.Synced:
-		if header.Flags&wire.FUA != 0 {
-			local.NotePeerSync(header.Position)
-		} else {
-			s.primarySynced = max(s.primarySynced, header.Position)
-			local.FinishCheckpoint(min(s.synced, s.primarySynced))
-		}
-	case wire.Compared:
-		if local.MarkCompared(header.Blocks); header.Flags&wire.Hole != 0 {
-			local.AcceptHole(header.Blocks)
-		}
-	case wire.Examine, wire.Fetch, wire.Map, wire.Screen:
-		s.volume.Go(func(t *task.Task) {
-			memory := scanMemories.Get().(*scanMemory)
-			payload, err := s.answerScan(t, request, memory)
-			s.reply(request, payload, err)
-			scanMemories.Put(memory)
-		})
-		return
-	}
-	s.release(request)
 }
 
 func (s *secondary) handleWritten(request *peerRequest, err error) {
-	// A full disk has lost nothing. The primary decides what follows from it.
+	if err != nil {
+		s.volume.Replica.Abandon(request.header.Position)
+	}
+	if errors.Is(err, replica.ErrCancelled) {
+		s.release(request)
+		return
+	}
+	if request.header.Type == wire.Write {
+		s.volume.shared.GuestLatency.Record(s.volume.Now() - request.startedAt)
+	}
+	s.reply(request, nil, s.checkDiskError(err))
+}
+
+// checkDiskError returns err, and gives up the disk unless that is only full. The primary decides what follows from that.
+func (s *secondary) checkDiskError(err error) error {
 	if err != nil && !errors.Is(err, unix.ENOSPC) {
 		s.volume.failDisk(err)
 	}
-	if request.isOrdered() && request.header.Type == wire.Write {
-		s.volume.shared.GuestLatency.Record(s.volume.Now() - request.startedAt)
-	}
-	if request.isOrdered() {
-		s.epochs.Leave()
-	}
-	if err == nil && request.header.Flags&wire.FUA != 0 && !faultpoint.IsActive("skip-peer-fua") {
-		request.sync.Start()
-	} else {
-		s.reply(request, nil, err)
-	}
+	return err
 }
 
-func (s *secondary) handleSynced(request *peerRequest, err error) {
-	if err != nil {
-		s.volume.failDisk(err) // No write of the next epoch may follow.
-	} else if !request.isWrite() {
-		s.synced = max(s.synced, request.header.Position)
-		s.volume.Replica.FinishCheckpoint(min(s.synced, s.primarySynced))
+func (s *secondary) startScan(request *peerRequest) {
+	if request.header.Type == wire.Examine {
+		s.volume.Replica.CloseOverlapping(request.header.Blocks)
 	}
-	isFlush := request.header.Type == wire.Flush
-	if s.reply(request, nil, err); isFlush {
-		s.epochs.Leave()
-	}
+	s.volume.Go(func(t *task.Task) {
+		memory := scanMemories.Get().(*scanMemory)
+		payload, err := s.answerScan(t, request, memory)
+		s.reply(request, payload, err)
+		scanMemories.Put(memory)
+	})
 }
 
 func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanMemory) ([]byte, error) {
-	local, blocks := s.volume.Replica, request.header.Blocks
+	v, blocks := s.volume, request.header.Blocks
 	switch request.header.Type {
 	case wire.Examine:
-		copies := local.Examine(t, blocks, request.buffer, request.header.Argument, request.header.Flags&wire.MayDecline != 0, &memory.local)
+		copies := v.examine(t, blocks, request.buffer, request.header.Argument, request.header.Flags&wire.MayDecline != 0, memory)
 		return wire.AppendCopies(memory.payload[:0], copies), nil
 	case wire.Fetch:
 		content := request.buffer[:blocks.Count*block.Size]
-		return content, local.ReadUnchecked(t, blocks.First, content)
+		return content, v.Replica.Image.ReadUnchecked(t, blocks.First, content)
 	case wire.Screen:
-		return s.volume.answerScreen(t, &request.header)
+		return v.answerScreen(t, &request.header)
 	}
-	dataMap, err := s.volume.mapForScan(t, blocks)
+	dataMap, err := v.mapForScan(t, blocks)
 	return wire.EncodeDataMap(dataMap), err
 }
 
+// reply does not retain payload.
 func (s *secondary) reply(request *peerRequest, payload []byte, err error) {
 	header := wire.Header{Type: wire.Done, Sequence: request.header.Sequence}
 	if errors.Is(err, unix.ENOSPC) {
@@ -303,7 +249,10 @@ func (s *secondary) reply(request *peerRequest, payload []byte, err error) {
 		header.Argument, payload = wire.StatusIOError, nil
 	}
 	if header.Sequence != 0 || !faultpoint.IsActive("acknowledge-before-done") {
-		s.sendReply(header, payload)
+		s.link.send(outgoingFrame{header: header, payload: payload})
+	}
+	if len(payload) > 0 {
+		s.link.flush()
 	}
 	s.release(request)
 }

@@ -46,12 +46,12 @@ func (v *Volume) readFromPeer(t *task.Task, c *caller, blocks rangeset.Range, bu
 	for index := blocks.First; err != nil && index < blocks.End(); index++ {
 		single := rangeset.Range{First: index, Count: 1}
 		content := sliceBlocks(buffer, blocks.First, single)
-		if blockErr := fetchInto(t, c, single, content); isLinkError(blockErr) || blockErr != nil && v.Replica.ReadUnchecked(t, index, content) != nil {
+		if blockErr := fetchInto(t, c, single, content); isLinkError(blockErr) || blockErr != nil && v.Replica.Image.ReadUnchecked(t, index, content) != nil {
 			return false
 		}
 	}
 	for _, index := range v.Replica.FindMismatches(t, blocks, buffer) {
-		if v.Replica.ReadUnchecked(t, index, sliceBlocks(buffer, blocks.First, rangeset.Range{First: index, Count: 1})) != nil {
+		if v.Replica.Image.ReadUnchecked(t, index, sliceBlocks(buffer, blocks.First, rangeset.Range{First: index, Count: 1})) != nil {
 			return false
 		}
 	}

@@ -5,10 +5,10 @@
 //	device.go         admit it, let the front end freeze its payload, wait for earlier
 //	                  flushes to be queued, and lock its blocks
 //	partial_write.go  fill a partial write up to whole blocks
-//	primary.go        record and send it; on Received, write it locally; on Done and
-//	                  local completion, acknowledge it
+//	primary.go        send it, and write it locally; once both nodes are done, close its
+//	                  record and acknowledge it
 //	link.go           carry its frames, on loops that all volumes share
-//	secondary.go      record it, reply Received, check its payload, write it, and reply Done
+//	secondary.go      check its payload, write it, and reply Done
 //
 // The primary holds a write's lock until both nodes have completed it. So at most
 // one version of a block is in flight, the secondary needs no overlap order, and
@@ -21,7 +21,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -41,23 +40,25 @@ import (
 	"twindisk/internal/mirror/latency"
 	"twindisk/internal/mirror/ordering"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/format4/recovery"
-	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/imagecheck"
+	"twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
+	"twindisk/internal/storage/wal"
 )
 
 // The reasons for which a link ends, beside the errors of its stream and its frames.
 var (
 	ErrNoLink      = errors.New("the peer is not connected")
 	ErrPeerFailure = errors.New("the peer's disk failed a write")
-	// ErrDiskFull is a disk failure that has lost no acknowledged write.
+	// ErrDiskFull is a disk failure that ends once there is space.
 	ErrDiskFull = errors.New("no space left on device")
 )
 
 // Shared is what the volumes of a node have in common.
 type Shared struct {
-	Self     block.NodeID
-	Replicas *replica.Options
-	Pool     *bufferpool.Pool
+	Self  block.NodeID
+	Store *replica.Store
+	Pool  *bufferpool.Pool
 	// ReadPool, unless it is nil, supplies guests' reads, so that held writes cannot take their buffers.
 	ReadPool   *bufferpool.Pool
 	Quarantine *divergence.Quarantine
@@ -65,8 +66,7 @@ type Shared struct {
 	// WallClock dates reports.
 	WallClock func() time.Time
 
-	// OnDiskFailure reports that this node may no longer hold every acknowledged
-	// write. It and OnDivergence run on the volume's loop.
+	// OnDiskFailure reports that the peer should carry on without this node. It and OnDivergence run on the volume's loop.
 	OnDiskFailure func(error)
 	OnDivergence  func([]divergence.Report)
 	// BeforeRepair, unless it is nil, returns once the reports of ranges that are about to change are durable.
@@ -77,11 +77,15 @@ type Shared struct {
 	// copies obsolete, and returns once their reports are durably marked as repaired.
 	ResolveUndecidedReports func(t *task.Task, volume string, blocks rangeset.Range)
 
+	// RequestPublication, unless it is nil, asks for the log's position to be stored at the witness. done then
+	// runs on any goroutine, after PublishedOffset has been raised. Any goroutine may call it.
+	RequestPublication func(done func())
+	// PublishedOffset is the highest wal.Offset that the witness holds.
+	PublishedOffset atomic.Uint64
+
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64
 	DigestFailures atomic.Int64
-	// HasKnownHistory is recovery.VolumeEvidence.HasKnownHistory, indexed by node.
-	HasKnownHistory [2]atomic.Bool
 	// LinkFrames shows that the peer is alive. The control loop ages it.
 	LinkFrames Activity
 	// GuestLatency measures the guests' reads and writes, or on the secondary its part of their writes. It paces the scans.
@@ -92,6 +96,10 @@ type Shared struct {
 
 	operations   eventloop.ObjectPool[operation]
 	peerRequests eventloop.ObjectPool[peerRequest]
+}
+
+func (s *Shared) isPublished(offset wal.Offset) bool {
+	return wal.Offset(s.PublishedOffset.Load()) >= offset
 }
 
 // Policy is what the node's membership allows a volume to do.
@@ -107,11 +115,16 @@ type Policy struct {
 	IsPeerOverdue bool
 }
 
+// IsListedAlone reports that the witness lists no other node, as during a resync.
+func (p Policy) IsListedAlone() bool { return p.RequiresSyncBeforeAck }
+
 // Volume is one volume on one node, in either role. Except where a comment says
 // otherwise, only its scheduler's executor may use it.
 type Volume struct {
 	*task.Scheduler
 	Replica *replica.Replica
+	// ImageCheck tells when the image must be read in full.
+	ImageCheck imagecheck.Monitor
 	// PeerStall measures the requests that wait for the peer.
 	PeerStall store.StallMeter
 
@@ -122,15 +135,12 @@ type Volume struct {
 	// guestSize is the part of the volume that is initialized.
 	guestSize atomic.Int64
 	policy    Policy
-	// isIncomplete outlasts Replica.IsIncomplete until the end of the merge, since a restart may undo the comparisons before that.
-	isIncomplete atomic.Bool
-	// isSourceLost is Merge.IsSourceLost. A hole on both nodes then does not prove that an unsynced block holds zeros.
-	isSourceLost bool
+	// failure is why the volume has given up its disk, until the next connection.
+	failure error
 	// readAccount equals account unless the node has a ReadPool.
 	account, readAccount *bufferpool.Account
 
 	guestQueues
-	lostWrites
 	primary primary
 
 	// While there is a link, either caller or secondary is set.
@@ -141,22 +151,14 @@ type Volume struct {
 	// peerExpectedUntil is peerReturnPeriod after the end of the latest link as the primary, or 0.
 	peerExpectedUntil time.Duration
 
-	// unsynced holds the blocks that the primary has yet to compare with the peer's, given evidence. On a node
-	// that serves alone, once hasUncertain is set, it holds those that it has yet to check against its log.
-	unsynced     *rangeset.Set
-	evidence     [2]recovery.VolumeEvidence
-	hasUncertain bool
-	// deferred holds the blocks that are compared in the background: the marked regions, and those that the resync could not read.
-	deferred *rangeset.Set
-	// failedWriteCount counts the failed guest writes that either node may hold.
-	failedWriteCount uint64
+	comparison comparison
+	// hasOwnSeries means that the volume serves alone, with positions that the peer has never seen.
+	hasOwnSeries bool
+	// awaitsPublication means that RequestPublication has yet to call back.
+	awaitsPublication bool
 	// keptDigests identifies the contents that repairs have put into the quarantine. A repair that fails is repeated without end.
 	keptDigests map[xxh3.Uint128]bool
 
-	// isCheckpointing covers a checkpoint that the volume has started by itself.
-	isCheckpointing bool
-	// zeroedBlockCount counts towards zeroedBlocksPerCheckpoint.
-	zeroedBlockCount int64
 	// activeCount counts started operations and tasks, and changed announces their end.
 	activeCount, peerRequestCount int
 	changed                       task.Condition
@@ -175,16 +177,15 @@ type guestQueues struct {
 }
 
 // New returns a volume that holds every request, and is usable once its replica is.
-func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64, name string, paths replica.Paths) *Volume {
-	v := &Volume{Scheduler: scheduler, Replica: replica.New(shared.Replicas, scheduler, random, id, paths), shared: shared, id: id, name: name, unsynced: &rangeset.Set{}, deferred: &rangeset.Set{}}
+func New(shared *Shared, scheduler *task.Scheduler, id uint64, name string, paths replica.Paths) *Volume {
+	v := &Volume{Scheduler: scheduler, Replica: replica.New(shared.Store, scheduler, id, paths), shared: shared, id: id, name: name}
 	v.account = shared.Pool.NewAccount(scheduler.Executor)
 	if v.readAccount = v.account; shared.ReadPool != nil && !faultpoint.IsActive("read-shares-buffers-with-held-writes") {
 		v.readAccount = shared.ReadPool.NewAccount(scheduler.Executor)
 	}
 	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
 	v.sendOrder.Start, v.locks.Grant = (*operation).enterSendOrder, func(owner *lockOwner) { owner.onGrant() }
-	v.primary.volume, v.primary.epochs.Start = v, (*operation).enterEpoch
-	v.Replica.KeepReplayConflicts = v.keepReplayConflicts
+	v.primary.volume = v
 	return v
 }
 
@@ -199,22 +200,11 @@ func (v *Volume) Close(t *task.Task) error {
 
 // SetPolicy applies a change of the node's membership.
 func (v *Volume) SetPolicy(policy Policy) {
-	v.Replica.OnCheckpointDue = v.startCheckpoint
-	v.Replica.OnSyncFailure = v.handleSyncFailure // Before the first policy, the replica's health reports a failure.
-	if v.Replica.IsIncomplete() {
-		v.isIncomplete.Store(true)
-	}
-	policy.Refusing = policy.Refusing || policy.IsPeerOverdue && v.IsIncomplete()
+	policy.Refusing = policy.Refusing || policy.IsPeerOverdue && !v.IsCurrent()
 	startsRefusing := policy.Refusing && !v.policy.Refusing
-	if v.policy = policy; policy.IsStandalone {
-		v.Replica.ClearFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
-		v.Replica.BecomeSole()
-	}
-	if policy.Serve {
-		v.Replica.ConfirmLog()
-	}
-	if err := v.Replica.GetWriteBackError(); err != nil && policy.Serve && !faultpoint.IsActive("serve-in-sync-without-payloads") {
-		_ = v.handleDiskError(err) // Only a sole authority may serve while its image lacks a logged write.
+	v.policy = policy
+	if policy.IsStandalone {
+		v.failure = nil // The only copy carries on, and fails the requests that it cannot execute.
 	}
 	if startsRefusing {
 		v.AbortStarted()
@@ -222,14 +212,9 @@ func (v *Volume) SetPolicy(policy Policy) {
 	v.resume()
 }
 
-func (v *Volume) handleSyncFailure(err error) {
-	v.Replica.ClearFailure()
-	_ = v.handleDiskError(err)
-}
-
-// failDisk stops using the disk. Unless that is only full, this copy may lack acknowledged writes.
+// failDisk asks the node to stop using its disk.
 func (v *Volume) failDisk(err error) {
-	previous, isFull := v.Replica.GetFailure(), errors.Is(err, unix.ENOSPC) || errors.Is(err, ErrDiskFull)
+	previous, isFull := v.failure, errors.Is(err, unix.ENOSPC) || errors.Is(err, ErrDiskFull)
 	if previous != nil && (isFull || !errors.Is(previous, ErrDiskFull)) {
 		return
 	}
@@ -237,16 +222,32 @@ func (v *Volume) failDisk(err error) {
 	if !isFull {
 		cause = errors.New(err.Error())
 	}
-	failure := fmt.Errorf("volume %s: %w", v.name, cause)
-	v.Replica.Fail(failure)
-	v.shared.OnDiskFailure(failure)
+	v.failure = fmt.Errorf("volume %s: %w", v.name, cause)
+	v.shared.OnDiskFailure(v.failure)
 }
 
-// IsIncomplete reports that this node has not finished its first copy of the volume, so it serves no request without a link. Any goroutine may call it.
-func (v *Volume) IsIncomplete() bool { return v.isIncomplete.Load() }
+// IsCurrent reports that the replica may serve without a link. Any goroutine may call it.
+func (v *Volume) IsCurrent() bool { return v.Replica.GetCondition() == volumestate.Current }
+
+// IsIncomplete reports that this node has not finished its first copy of the volume. Any goroutine may call it.
+func (v *Volume) IsIncomplete() bool { return v.Replica.GetCondition() == volumestate.NeverCopied }
 
 func (v *Volume) isStandalone() bool {
-	return v.link == nil && v.policy.Serve && v.policy.IsStandalone && !v.IsIncomplete()
+	return v.link == nil && v.policy.Serve && v.policy.IsStandalone && v.IsCurrent() && v.peerRequestCount == 0
+}
+
+// awaitPublication resumes the operations once the witness holds the log's position.
+func (v *Volume) awaitPublication() {
+	if v.awaitsPublication {
+		return
+	}
+	v.awaitsPublication = true
+	v.shared.RequestPublication(func() {
+		v.Post(func() {
+			v.awaitsPublication = false
+			v.primary.resume()
+		})
+	})
 }
 
 // hasLease reports that no other node can have become the primary.
@@ -260,10 +261,11 @@ func (v *Volume) isWritable() bool { return v.isServing() && (v.link != nil || !
 
 // resume moves every waiting operation on after a change of policy or link.
 func (v *Volume) resume() {
-	if v.isStandalone() && !v.hasUncertain {
-		v.unsynced, v.hasUncertain = v.Replica.CollectUncertain(), true
+	if v.isStandalone() && !v.hasOwnSeries {
+		v.hasOwnSeries = true
+		v.Replica.Reach(v.Replica.GetPosition().GetNextSeries())
+		v.updateWorkingSet()
 	}
-	v.noteLackingWrite()
 	v.primary.resume()
 	v.startHeld(&v.heldReads)
 	v.startHeld(&v.heldWrites)

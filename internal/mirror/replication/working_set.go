@@ -35,6 +35,10 @@ func (v *Volume) addPrimaryWorkingSet(s *prefetch.Set) {
 	v.locks.AddWorkingSet(s)
 	v.freeOperations.AddWorkingSet(s)
 	if v.caller != nil {
+		prefetch.Add(s, v.caller)
+		prefetch.Add(s, &v.comparison.unsynced)
+		prefetch.Add(s, &v.comparison.deferred)
+		prefetch.Add(s, &v.comparison.peerOpen)
 		v.caller.calls.AddWorkingSet(s)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/mirror/wire"
-	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/replica"
 )
 
 // This file compares the chunks that a scan has chosen.

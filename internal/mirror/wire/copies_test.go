@@ -5,12 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/storage/format4/recovery"
+	"twindisk/internal/storage/replica"
 )
 
-func TestCopiesKeepRejectedWrite(t *testing.T) {
-	decoded, err := DecodeCopies(nil, AppendCopies(nil, []recovery.Copy{{HasRejectedWrite: true}, {}}), 2)
+func TestCopiesKeepEachField(t *testing.T) {
+	copies := []replica.Copy{
+		{Digest: [16]byte{1}, Content: 2, Stored: 3, OpenPosition: 1<<63 + 4, OpenSum: 5},
+		{IsAdopted: true}, {IsUnreadable: true}, {IsBad: true}, {IsDirty: true},
+	}
+	decoded, err := DecodeCopies(nil, AppendCopies(nil, copies), int64(len(copies)))
 	require.NoError(t, err)
-	require.True(t, decoded[0].HasRejectedWrite)
-	require.False(t, decoded[1].HasRejectedWrite)
+	require.Equal(t, copies, decoded)
 }

@@ -11,29 +11,26 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/writelog"
+	"twindisk/internal/storage/replica"
 )
 
 // Type is the type of a frame.
 type Type uint8
 
-// The primary sends the request types, and the secondary the reply types.
+// The primary sends the request types, and the secondary Done.
 const (
-	// Write carries the checksums of whole blocks, and then their content. It gets Received, then Done.
+	// Write carries the checksums of whole blocks, and then their content.
 	Write Type = iota + 1
-	// Zero makes a range read as zeros. It gets Received, then Done.
+	// Zero makes a range read as zeros.
 	Zero
-	// SetSums carries checksums that replace those in the table. It gets Received, then Done.
+	// SetSums carries checksums that replace those in the table. It has the flag Repair.
 	SetSums
-	// Flush closes an epoch, and starts a checkpoint at Position.
+	// Flush makes the close entries durable.
 	Flush
-	// Checkpoint starts one at Position without closing an epoch, and a later Sync continues it. It gets no reply.
-	Checkpoint
-	// Sync makes the writes up to Position durable, all of which are done.
-	Sync
-	// Synced states that the primary has synced the writes up to Position. It
-	// precedes every write of the next epoch, and gets no reply. With FUA, it covers only the write at Position.
-	Synced
+	// Advance is Flush, and also makes Position durable.
+	Advance
+	// Close carries only a ClosedPosition. It gets no reply.
+	Close
 	// Compared states that a range is equal on both nodes. It gets no reply.
 	Compared
 	// Examine asks for a description of each block, with Argument as the digest seed.
@@ -44,9 +41,7 @@ const (
 	Map
 	// Screen asks for a digest of each chunk of a range, with Argument as the seed.
 	Screen
-	// Received states that the secondary's log has the request's record.
-	Received
-	// Done completes a request, with a Status in Argument. It implies Received.
+	// Done completes a request, with a Status in Argument. A change is then durable.
 	Done
 )
 
@@ -55,23 +50,16 @@ type Flags uint8
 
 // The flags of a frame.
 const (
-	// FUA makes a write durable before Done.
-	FUA Flags = 1 << iota
 	// KeepAllocated forbids a Zero to deallocate.
-	KeepAllocated
-	// Repair marks a write of resync or repair, which is exempt from the epoch order.
+	KeepAllocated Flags = 1 << iota
+	// Repair marks the settlement of a decision, whose record is closed from the start.
 	Repair
-	// Rejects marks a SetSums for blocks without a good copy.
-	Rejects
+	// Bad marks a SetSums for blocks without a good copy.
+	Bad
 	// Hole marks a Compared for a range that is a hole on both nodes.
 	Hole
 	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
 	MayDecline
-	// Postpones adds to Rejects that the node has missed the write with those checksums, and is not known to be damaged.
-	// Without Rejects, it marks the checksums of rejected copies that stand if no node has that write.
-	Postpones
-	// LacksAcknowledged adds to Rejects that the node has lost an acknowledged write while it was listed, and that its peer has kept it.
-	LacksAcknowledged
 )
 
 // The results that a Done frame carries.
@@ -83,7 +71,7 @@ const (
 
 const (
 	// HeaderSize is the length of an encoded Header.
-	HeaderSize = 56
+	HeaderSize = 64
 	// MaxBlockCount is the most blocks that one payload carries or describes.
 	MaxBlockCount = block.MaxChunkSize / block.Size
 	// MaxFrameSize bounds the result of GetFrameSize.
@@ -105,8 +93,10 @@ type Header struct {
 	// Sequence numbers the volume's requests. A reply repeats its request's.
 	Sequence uint64
 	Blocks   rangeset.Range
-	Position writelog.Position
-	Argument uint64
+	Position replica.Position
+	// ClosedPosition is the position up to which the primary has closed its records. Every request has it.
+	ClosedPosition replica.Position
+	Argument       uint64
 	// PayloadLength excludes the checksums that follow the header of a Write or SetSums.
 	PayloadLength int
 	// PayloadDigest covers those checksums, which cover the payload, or else the payload itself.
@@ -124,12 +114,13 @@ func (h *Header) Encode(buffer *[HeaderSize]byte) {
 	binary.LittleEndian.PutUint32(buffer[32:], h.PayloadDigest)
 	binary.LittleEndian.PutUint64(buffer[36:], uint64(h.Position))
 	binary.LittleEndian.PutUint64(buffer[44:], h.VolumeID)
-	binary.LittleEndian.PutUint32(buffer[52:], digestHeader(buffer))
+	binary.LittleEndian.PutUint64(buffer[52:], uint64(h.ClosedPosition))
+	binary.LittleEndian.PutUint32(buffer[60:], digestHeader(buffer))
 }
 
 // Decode parses and validates what Encode wrote.
 func (h *Header) Decode(buffer *[HeaderSize]byte) error {
-	if binary.LittleEndian.Uint32(buffer[52:]) != digestHeader(buffer) {
+	if binary.LittleEndian.Uint32(buffer[60:]) != digestHeader(buffer) {
 		return fmt.Errorf("%w in a header", ErrDigest)
 	}
 	*h = Header{
@@ -143,9 +134,10 @@ func (h *Header) Decode(buffer *[HeaderSize]byte) error {
 			First: int64(binary.LittleEndian.Uint32(buffer[16:])),
 			Count: int64(binary.LittleEndian.Uint32(buffer[20:])),
 		},
-		Position:      writelog.Position(binary.LittleEndian.Uint64(buffer[36:])),
-		Argument:      binary.LittleEndian.Uint64(buffer[24:]),
-		PayloadDigest: binary.LittleEndian.Uint32(buffer[32:]),
+		Position:       replica.Position(binary.LittleEndian.Uint64(buffer[36:])),
+		ClosedPosition: replica.Position(binary.LittleEndian.Uint64(buffer[52:])),
+		Argument:       binary.LittleEndian.Uint64(buffer[24:]),
+		PayloadDigest:  binary.LittleEndian.Uint32(buffer[32:]),
 	}
 	if !h.isWellFormed() {
 		return fmt.Errorf("malformed frame: type %d with %d blocks and a payload of %d bytes", h.Type, h.Blocks.Count, h.PayloadLength)
@@ -162,11 +154,13 @@ func (h *Header) isWellFormed() bool {
 	switch h.Type {
 	case Write:
 		return isChunk && h.PayloadLength == count*block.Size
-	case SetSums, Examine, Fetch:
+	case SetSums:
+		return isChunk && h.PayloadLength == 0 && h.Flags&Repair != 0
+	case Examine, Fetch:
 		return isChunk && h.PayloadLength == 0
 	case Zero, Map, Screen, Compared:
 		return count > 0 && h.PayloadLength == 0
-	case Flush, Checkpoint, Sync, Synced, Received:
+	case Flush, Advance, Close:
 		return h.PayloadLength == 0
 	case Done:
 		return h.PayloadLength <= block.MaxChunkSize

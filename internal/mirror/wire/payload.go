@@ -8,57 +8,35 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/datamap"
-	"twindisk/internal/storage/format4/blockset"
-	"twindisk/internal/storage/format4/recovery"
-	"twindisk/internal/storage/format4/writelog"
+	"twindisk/internal/storage/replica"
 )
 
-const (
-	copySize    = 16 + 4*4 + 1 + 1 + 2
-	versionSize = 8 + 4 + 1
-)
+// CopySize is the length of an encoded replica.Copy.
+const CopySize = 16 + 3*4 + 8 + 1
 
 // AppendCopies appends the payload that answers Examine.
-func AppendCopies(payload []byte, copies []recovery.Copy) []byte {
+func AppendCopies(payload []byte, copies []replica.Copy) []byte {
 	for _, found := range copies {
-		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored, found.LegacySum, found.UnconfirmedSum})
-		flags := encodeBool(found.IsUnreadable) | encodeBool(found.HasUnreadableSum)<<1 |
-			encodeBool(found.MayHaveLegacySums)<<2 | encodeBool(found.IsStoredLegacy)<<3 | encodeBool(found.HasUnconfirmedSum)<<4 | encodeBool(found.IsUninitialized)<<5 |
-			encodeBool(found.HasRejectedWrite)<<6
-		payload = binary.LittleEndian.AppendUint16(append(payload, flags, byte(found.Sets)), uint16(len(found.Versions)))
-		for _, version := range found.Versions {
-			payload = binary.LittleEndian.AppendUint64(payload, uint64(version.Position))
-			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), byte(version.Outcome))
-		}
+		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Content, found.Stored, found.OpenSum})
+		flags := encodeBool(found.IsUnreadable) | encodeBool(found.IsBad)<<1 | encodeBool(found.IsDirty)<<2 | encodeBool(found.IsAdopted)<<3
+		payload = append(binary.LittleEndian.AppendUint64(payload, uint64(found.OpenPosition)), flags)
 	}
 	return payload
 }
 
 // DecodeCopies parses the result of AppendCopies for count blocks. It reuses the memory of copies.
-func DecodeCopies(copies []recovery.Copy, payload []byte, count int64) ([]recovery.Copy, error) {
-	copies = copies[:0]
-	for len(payload) >= copySize && int64(len(copies)) < count {
-		flags := payload[32]
-		found := recovery.Copy{
-			Digest: [16]byte(payload), Actual: decodeSum(payload[16:]), Stored: decodeSum(payload[20:]),
-			LegacySum: decodeSum(payload[24:]), UnconfirmedSum: decodeSum(payload[28:]), Sets: blockset.Kinds(payload[33]),
-			IsUnreadable: flags&1 != 0, HasUnreadableSum: flags&2 != 0,
-			MayHaveLegacySums: flags&4 != 0, IsStoredLegacy: flags&8 != 0, HasUnconfirmedSum: flags&16 != 0, IsUninitialized: flags&32 != 0,
-			HasRejectedWrite: flags&64 != 0,
-		}
-		end := copySize + versionSize*int(binary.LittleEndian.Uint16(payload[34:]))
-		if len(payload) < end {
-			break
-		}
-		for version := range slices.Chunk(payload[copySize:end], versionSize) {
-			found.Versions = append(found.Versions, recovery.Version{
-				Position: writelog.Position(binary.LittleEndian.Uint64(version)), Sum: decodeSum(version[8:]), Outcome: recovery.Outcome(version[12]),
-			})
-		}
-		copies, payload = append(copies, found), payload[end:]
+func DecodeCopies(copies []replica.Copy, payload []byte, count int64) ([]replica.Copy, error) {
+	if int64(len(payload)) != count*CopySize {
+		return nil, fmt.Errorf("malformed frame: %d bytes describe %d blocks, expected %d", len(payload), count, count*CopySize)
 	}
-	if int64(len(copies)) != count || len(payload) > 0 {
-		return nil, fmt.Errorf("malformed frame: descriptions of %d blocks and %d more bytes, expected %d blocks", len(copies), len(payload), count)
+	copies = copies[:0]
+	for encoded := range slices.Chunk(payload, CopySize) {
+		flags := encoded[36]
+		copies = append(copies, replica.Copy{
+			Digest: [16]byte(encoded), Content: decodeSum(encoded[16:]), Stored: decodeSum(encoded[20:]), OpenSum: decodeSum(encoded[24:]),
+			OpenPosition: replica.Position(binary.LittleEndian.Uint64(encoded[28:])),
+			IsUnreadable: flags&1 != 0, IsBad: flags&2 != 0, IsDirty: flags&4 != 0, IsAdopted: flags&8 != 0,
+		})
 	}
 	return copies, nil
 }

@@ -10,12 +10,12 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/storage/datamap"
-	"twindisk/internal/storage/format4/recovery"
+	"twindisk/internal/storage/replica"
 )
 
 const volumeID = 0x1234_5678_9abc_def1
 
-var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, VolumeID: volumeID, Sequence: 7, Position: 1<<63 + 5, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
+var writeHeader = Header{Type: Write, Flags: Repair, Lane: 2, VolumeID: volumeID, Sequence: 7, Position: 1<<63 + 5, ClosedPosition: 1<<63 + 4, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
 
 func TestHeaderDetectsEveryBitFlip(t *testing.T) {
 	var buffer [HeaderSize]byte
@@ -43,7 +43,7 @@ func FuzzFrame(f *testing.F) {
 	writeHeader.Encode(&buffer)
 	dataMap := datamap.Map{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
 	f.Add(buffer[:], EncodeDataMap(dataMap))
-	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, AppendCopies(nil, []recovery.Copy{{Actual: 2, Stored: 3, IsUnreadable: true, Versions: []recovery.Version{{Position: 4, Sum: 5}}}}))
+	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, AppendCopies(nil, []replica.Copy{{Content: 2, Stored: 3, IsUnreadable: true, OpenPosition: 4, OpenSum: 5}}))
 	f.Fuzz(func(t *testing.T, encodedHeader, payload []byte) {
 		var buffer [HeaderSize]byte
 		var header, again Header

@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
+	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/storage/wal"
 )
 
@@ -33,6 +34,12 @@ func (r *Replica) Checkpoint(t *task.Task) (wal.Offset, error) {
 	defer r.Image.Stall.End(r.Image.Stall.Begin())
 	return replayOffset, r.store.countDiskError(r.metadataPrefix, r.state.Store(t))
 }
+
+// GetCleanStop returns the latest argument of SetCleanStop, in any process.
+func (r *Replica) GetCleanStop() volumestate.CleanStop { return r.state.CleanStop }
+
+// SetCleanStop takes effect with the next checkpoint.
+func (r *Replica) SetCleanStop(stop volumestate.CleanStop) { r.state.CleanStop = stop }
 
 // getDurablePosition returns the highest position that no record precedes which may not be durable.
 func (r *Replica) getDurablePosition() Position { return max(r.durablePosition, r.GetClosedPosition()) }

@@ -1,6 +1,10 @@
 package volumestate
 
-import "fmt"
+import (
+	"fmt"
+
+	"twindisk/internal/base/rangeset"
+)
 
 // Condition says whether a replica holds the volume's acknowledged writes, and if not, why.
 type Condition uint8
@@ -30,6 +34,14 @@ func (c Condition) String() string {
 // MaxBackupCount is the number of backups since which a volume can track its changes.
 const MaxBackupCount = 4
 
+// CleanStop is the evidence that an image was checked, apart from Unchecked, when its process stopped. The zero value is none.
+type CleanStop struct {
+	// ChangeToken is the image's store.Info.ChangeToken when the replica was at Position.
+	ChangeToken string         `json:"change_token"`
+	Position    uint64         `json:"position"`
+	Unchecked   rangeset.Range `json:"unchecked,omitzero"`
+}
+
 // Header is the part of a state that has a constant size. It is stored as JSON, whole in every commit.
 type Header struct {
 	Condition Condition `json:"condition"`
@@ -40,8 +52,9 @@ type Header struct {
 	// ReplayOffset is the offset in the node's log from which records still apply to this state.
 	ReplayOffset uint64 `json:"replay_offset"`
 	// LogRun and LogOffset are a position that the node's log had durably reached.
-	LogRun    uint64 `json:"log_run"`
-	LogOffset uint64 `json:"log_offset"`
+	LogRun    uint64    `json:"log_run"`
+	LogOffset uint64    `json:"log_offset"`
+	CleanStop CleanStop `json:"clean_stop,omitzero"`
 	// BackupIDs names the backup at which each set of State.Changed began, or holds 0.
 	BackupIDs [MaxBackupCount]uint64 `json:"backup_ids,omitzero"`
 }

@@ -1,0 +1,125 @@
+package replication
+
+import (
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/mirror/recovery"
+	"twindisk/internal/mirror/wire"
+	"twindisk/internal/storage/replica"
+)
+
+// side is a node as the primary sees it.
+type side uint8
+
+const (
+	local side = iota
+	remote
+)
+
+func (s side) getOpposite() side { return 1 - s }
+
+// comparison is what the primary has yet to compare with the peer on the current link. It is zero without a link.
+type comparison struct {
+	// roles says what each side's replica counts for.
+	roles [2]recovery.PeerRole
+	// unsynced holds the blocks that may differ, which keep the pair from being in sync.
+	unsynced rangeset.Set
+	// deferred holds the blocks whose record stays open on both listed nodes, because a copy is unreadable.
+	deferred rangeset.Set
+	// peerOpen holds the blocks for which a listed peer has an open record.
+	peerOpen rangeset.Set
+	// compared holds the blocks that have left unsynced, until SaveProgress.
+	compared rangeset.Set
+}
+
+func newComparison(own *replica.Replica, join Join) comparison {
+	c, sets := comparison{roles: join.getRoles()}, own.GetSets()
+	c.unsynced.AddSet(sets.Dirty)
+	c.unsynced.AddSet(sets.Open)
+	if join.Peer.IsRolledBack(join.Own) {
+		c.unsynced.Add(own.GetBlocks())
+	}
+	if !faultpoint.IsActive("ignore-peer-differences") {
+		c.unsynced.AddSet(join.Peer.CollectDifferences())
+	}
+	if c.roles[remote] == recovery.PeerListed {
+		for _, record := range join.Peer.Open {
+			c.peerOpen.Add(record.Blocks)
+		}
+	}
+	c.unsynced.Remove(rangeset.Between(own.GetBlocks().End(), 1<<32)) // A failed growth may have been undone.
+	return c
+}
+
+// noteEqual reports that both nodes have the same result for blocks.
+func (c *comparison) noteEqual(blocks rangeset.Range) {
+	if c.unsynced.IsEmpty() && c.deferred.IsEmpty() {
+		return
+	}
+	for run := range c.unsynced.Runs(blocks) {
+		c.compared.Add(run)
+	}
+	c.unsynced.Remove(blocks)
+	c.deferred.Remove(blocks)
+	c.peerOpen.Remove(blocks)
+}
+
+// markCompared tells both replicas that blocks are equal. With isHole they are holes on both.
+func (v *Volume) markCompared(blocks rangeset.Range, isHole bool) {
+	header := wire.Header{Type: wire.Compared, Blocks: blocks}
+	if isHole {
+		header.Flags = wire.Hole
+		v.Replica.AcceptHole(blocks)
+	}
+	v.comparison.noteEqual(blocks)
+	v.caller.notify(header)
+}
+
+// overlapsOpenRecord reports that table B has yet to decide one of blocks.
+func (v *Volume) overlapsOpenRecord(blocks rangeset.Range) bool {
+	return v.Replica.GetSets().Open.Overlaps(blocks) || v.comparison.peerOpen.Overlaps(blocks)
+}
+
+// isUndecided reports that blocks must be compared before a guest may see them.
+func (v *Volume) isUndecided(blocks rangeset.Range) bool {
+	isTarget := v.caller != nil && v.comparison.roles[local] != recovery.PeerListed
+	return (v.overlapsOpenRecord(blocks) || isTarget && v.comparison.unsynced.Overlaps(blocks)) && !faultpoint.IsActive("read-uncompared-block")
+}
+
+// CountUnsynced returns the number of blocks that await a comparison with the peer's.
+func (v *Volume) CountUnsynced() int64 {
+	if v.caller != nil {
+		return v.comparison.unsynced.Count()
+	}
+	sets := v.Replica.GetSets()
+	return sets.Dirty.CountRange(v.GetBlocks()) + sets.Open.Count() - sets.Open.CountShared(sets.Dirty)
+}
+
+// GetUnsynced returns the blocks that await a comparison, or without a link those with an open record.
+// The caller must not change the set, nor use it after a wait.
+func (v *Volume) GetUnsynced() *rangeset.Set {
+	if v.caller == nil {
+		return v.Replica.GetSets().Open
+	}
+	return &v.comparison.unsynced
+}
+
+// GetDeferred is GetUnsynced for the blocks whose comparison does not keep the pair from being in sync.
+func (v *Volume) GetDeferred() *rangeset.Set { return &v.comparison.deferred }
+
+// HasDeferred reports blocks that await a comparison in the background.
+func (v *Volume) HasDeferred() bool { return !v.comparison.deferred.IsEmpty() }
+
+// DeferUnsynced follows AttachPrimary, and lets the resync finish without a comparison of this volume.
+// Both replicas keep their records of those blocks. Both must hold every acknowledged write.
+func (v *Volume) DeferUnsynced() {
+	v.comparison.deferred.AddSet(&v.comparison.unsynced)
+	v.comparison.unsynced.Clear()
+}
+
+// MarkAllUnsynced makes the whole volume await a comparison on the current link.
+func (v *Volume) MarkAllUnsynced() {
+	if v.caller != nil {
+		v.comparison.unsynced.Add(v.GetBlocks())
+	}
+}
