@@ -3,6 +3,7 @@ package replication
 import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/replica"
@@ -117,9 +118,11 @@ func (v *Volume) DeferUnsynced() {
 	v.comparison.unsynced.Clear()
 }
 
-// MarkAllUnsynced makes the whole volume await a comparison on the current link.
-func (v *Volume) MarkAllUnsynced() {
+// MarkAllUnsynced durably makes the whole volume await a comparison.
+func (v *Volume) MarkAllUnsynced(t *task.Task) error {
 	if v.caller != nil {
 		v.comparison.unsynced.Add(v.GetBlocks())
+		v.comparison.compared.Clear()
 	}
+	return v.Replica.MarkDirty(t, v.GetBlocks())
 }

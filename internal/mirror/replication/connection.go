@@ -31,6 +31,8 @@ type Join struct {
 	Own, Peer *replica.Summary
 	// IsListed and IsPeerListed mean that the witness lists that node, and that it knows of no write that its store lacks.
 	IsListed, IsPeerListed bool
+	// IsUnused means that no guest has used the volume, so no replica lacks a write.
+	IsUnused bool
 }
 
 // getRole returns what the replica of own counts for.
@@ -45,7 +47,21 @@ func getRole(own, peer *replica.Summary, isListed bool) recovery.PeerRole {
 }
 
 func (j Join) getRoles() [2]recovery.PeerRole {
-	return [2]recovery.PeerRole{local: getRole(j.Own, j.Peer, j.IsListed), remote: getRole(j.Peer, j.Own, j.IsPeerListed)}
+	roles := [2]recovery.PeerRole{local: getRole(j.Own, j.Peer, j.IsListed), remote: getRole(j.Peer, j.Own, j.IsPeerListed)}
+	if roles[local] == recovery.PeerListed || roles[remote] == recovery.PeerListed {
+		return roles
+	}
+	// The checksums of a replaced image still say what each block must contain, so table C takes only matching bytes.
+	hasValidSums := func(own, peer *replica.Summary) bool {
+		return j.IsUnused || own.Condition == volumestate.ImageReplaced && own.Position >= peer.PeerPosition
+	}
+	if j.IsListed && hasValidSums(j.Own, j.Peer) {
+		roles[local] = recovery.PeerListed
+	}
+	if j.IsPeerListed && hasValidSums(j.Peer, j.Own) {
+		roles[remote] = recovery.PeerListed
+	}
+	return roles
 }
 
 // HasSource reports that a replica is known to hold every acknowledged write.

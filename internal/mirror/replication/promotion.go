@@ -13,10 +13,5 @@ func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
 			return err
 		}
 	}
-	if !v.IsCurrent() {
-		if _, err := v.Replica.Checkpoint(t); err != nil { // The condition may be an assumed one.
-			return err
-		}
-	}
 	return v.SetCondition(t, volumestate.Current)
 }

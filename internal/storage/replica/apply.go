@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"math"
 	"slices"
 
 	"twindisk/internal/base/faultpoint"
-	"twindisk/internal/base/rangeset"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/storage/wal"
@@ -16,7 +14,7 @@ import (
 
 // logEntry adds e to the log, and returns the offset of its batch. Without done it is lazy.
 func (r *Replica) logEntry(e *entry, done func(error)) wal.Offset {
-	e.volumeID, e.peerPosition = r.volumeID, r.peerPosition
+	e.volumeID, e.peerPosition = r.volumeID, r.GetPeerPosition()
 	r.encoded = e.appendTo(r.encoded[:0])
 	r.lastOffset = r.writer.Append(r.encoded, nil, done)
 	return r.lastOffset
@@ -27,7 +25,8 @@ func (r *Replica) commitEntry(e entry) { r.applyEntry(&e, r.logEntry(&e, nil)) }
 
 // applyEntry retains the sums of a record. offset is that of the batch of e.
 func (r *Replica) applyEntry(e *entry, offset wal.Offset) {
-	r.position, r.peerPosition = max(r.position, e.position), max(r.peerPosition, e.peerPosition)
+	r.position = max(r.position, e.position)
+	r.NotePeerPosition(e.peerPosition)
 	record := Record{Position: e.position, Blocks: e.blocks, Sums: e.sums}
 	switch e.kind {
 	case kindRecord:
@@ -42,8 +41,10 @@ func (r *Replica) applyEntry(e *entry, offset wal.Offset) {
 	case kindHole:
 		r.state.Table.FillUnknown(e.blocks.First, e.blocks.Count)
 		r.state.Bad.Remove(e.blocks)
-	case kindCondition:
-		r.applyCondition(volumestate.Condition(e.flags))
+	case kindDirty:
+		r.state.Dirty.Add(e.blocks)
+	case kindFinish:
+		r.state.Stage = volumestate.Finished
 	case kindAdvance:
 	}
 }
@@ -96,20 +97,5 @@ func (r *Replica) storeSums(record Record) {
 		if sum != checksum.Lost {
 			table.Set(first+int64(offset), record.Sums[offset:offset+1])
 		}
-	}
-}
-
-// NeedsFullComparison reports that no dirty set describes how a replica in condition differs from its peer.
-func NeedsFullComparison(condition volumestate.Condition) bool {
-	return condition != volumestate.Current && condition != volumestate.Outdated
-}
-
-func (r *Replica) applyCondition(condition volumestate.Condition) {
-	r.state.Condition = condition
-	r.condition.Store(uint32(condition))
-	if NeedsFullComparison(condition) {
-		// The image need not be the one that those writes were changing, so no content may pass as torn.
-		r.open.removeBetween(1, math.MaxUint64, r.storeSums)
-		r.state.Dirty.Add(rangeset.Range{Count: r.state.GetBlockCount()})
 	}
 }

@@ -13,6 +13,12 @@ import (
 // Checkpoint stores the state, and returns the offset from which the replica still needs the log.
 // It needs no space in the log, and does not wait for the image.
 func (r *Replica) Checkpoint(t *task.Task) (wal.Offset, error) {
+	r.checkpointLock.Lock(t)
+	defer r.checkpointLock.Unlock()
+	return r.checkpointLocked(t)
+}
+
+func (r *Replica) checkpointLocked(t *task.Task) (wal.Offset, error) {
 	r.carryRecords()
 	for r.needsFlush {
 		r.needsFlush = false
@@ -29,7 +35,7 @@ func (r *Replica) Checkpoint(t *task.Task) (wal.Offset, error) {
 		}
 	}
 	// The log may have further durable records, whose callbacks have yet to run. They are pending, so a replay finds them.
-	header.Position, header.PeerPosition = uint64(r.getDurablePosition()), uint64(r.peerPosition)
+	header.Position, header.PeerPosition = uint64(r.getDurablePosition()), r.peerPosition.Load()
 	header.ReplayOffset, header.LogRun, header.LogOffset = uint64(replayOffset), durable.Run, uint64(durable.Offset)
 	defer r.Image.Stall.End(r.Image.Stall.Begin())
 	return replayOffset, r.store.countDiskError(r.metadataPrefix, r.state.Store(t))
@@ -75,7 +81,7 @@ func (r *Replica) carryRecords() {
 	log, records := r.store.log, r.listUnclosed()
 	start, end, size := log.GetStart(), log.GetEnd(), log.GetSize()
 	isOld := func(record unclosedRecord) bool { return *record.offset < start+(end-start)/2 }
-	if int64(end-start) < size/4 || !slices.ContainsFunc(records, isOld) || faultpoint.IsActive("checkpoint-carries-no-record") {
+	if !r.store.isStarted.Load() || int64(end-start) < size/4 || !slices.ContainsFunc(records, isOld) || faultpoint.IsActive("checkpoint-carries-no-record") {
 		return
 	}
 	slices.SortStableFunc(records, func(a, b unclosedRecord) int { return cmp.Compare(a.Position, b.Position) })

@@ -12,12 +12,14 @@ import (
 
 // Summary is what a replica tells its peer when they connect.
 type Summary struct {
-	Condition volumestate.Condition
+	Condition volumestate.Condition `json:"condition"`
 	// Position is the replica's highest one, and PeerPosition the highest that its peer has held durably.
-	Position, PeerPosition Position
+	Position     Position `json:"position"`
+	PeerPosition Position `json:"peer_position"`
 	// Open holds the open records, in the order of their positions.
-	Open  []Record
-	Dirty rangeset.Set
+	Open []Record `json:"open"`
+	// Dirty is too large for JSON.
+	Dirty rangeset.Set `json:"-"`
 }
 
 // IsRolledBack reports that the replica of s lacks records that it had made durable, according to peer.
@@ -36,12 +38,12 @@ func (s *Summary) CollectDifferences() *rangeset.Set {
 
 // GetSummary returns a summary whose position is durable. Only writes without the peer may be pending.
 func (r *Replica) GetSummary(t *task.Task) (Summary, error) {
-	if r.state.Condition != volumestate.Current { // It may be an assumed one.
+	if r.state.Condition != volumestate.Current { // Open may have changed it only in memory.
 		if _, err := r.Checkpoint(t); err != nil {
 			return Summary{}, err
 		}
 	}
-	summary := Summary{Condition: r.state.Condition, Position: r.position, PeerPosition: r.peerPosition, Dirty: *r.state.Dirty.Clone()}
+	summary := Summary{Condition: r.state.Condition, Position: r.position, PeerPosition: r.GetPeerPosition(), Dirty: *r.state.Dirty.Clone()}
 	for _, found := range r.open.records {
 		summary.Open = append(summary.Open, found.Record)
 	}
@@ -78,7 +80,14 @@ func (r *Replica) isValid(record Record) bool {
 }
 
 // NotePeerPosition records that the peer durably holds position. The next entry stores that.
-func (r *Replica) NotePeerPosition(position Position) { r.peerPosition = max(r.peerPosition, position) }
+func (r *Replica) NotePeerPosition(position Position) {
+	if position > r.GetPeerPosition() {
+		r.peerPosition.Store(uint64(position))
+	}
+}
+
+// GetPeerPosition returns the highest argument of NotePeerPosition. Any goroutine may call it.
+func (r *Replica) GetPeerPosition() Position { return Position(r.peerPosition.Load()) }
 
 // Advance durably makes later writes use positions above position.
 func (r *Replica) Advance(t *task.Task, position Position) error {
@@ -86,9 +95,9 @@ func (r *Replica) Advance(t *task.Task, position Position) error {
 	return r.syncLog(t)
 }
 
-// SetCondition durably changes the condition. If that needs a full comparison, the whole volume becomes dirty. No write may be pending.
-func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) error {
-	r.commitEntry(entry{kind: kindCondition, flags: entryFlags(condition)})
+// MarkDirty durably makes blocks dirty.
+func (r *Replica) MarkDirty(t *task.Task, blocks rangeset.Range) error {
+	r.commitEntry(entry{kind: kindDirty, blocks: blocks})
 	return r.syncLog(t)
 }
 
@@ -107,7 +116,7 @@ func (r *Replica) AcceptHole(blocks rangeset.Range) {
 }
 
 func (r *Replica) commitIfRoom(e entry) {
-	if r.writer.HasRoom() && r.store.GetFailure() == nil {
+	if r.store.isStarted.Load() && r.writer.HasRoom() && r.store.GetFailure() == nil {
 		r.commitEntry(e)
 	} else {
 		r.applyEntry(&e, 0) // The next checkpoint stores it.

@@ -6,7 +6,6 @@ import (
 
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/volumestate"
 )
 
 // entryKind is the first byte of an entry in the log. docs/format.md describes each.
@@ -18,9 +17,9 @@ const (
 	kindSettlement
 	kindClean
 	kindAdvance
-	// kindCondition has the new volumestate.Condition in place of flags.
-	kindCondition
 	kindHole
+	kindDirty
+	kindFinish
 )
 
 type entryFlags uint8
@@ -35,7 +34,8 @@ const (
 )
 
 var allowedFlags = map[entryKind]entryFlags{
-	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad, kindClean: 0, kindAdvance: 0, kindHole: 0,
+	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad,
+	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0,
 }
 
 const (
@@ -51,7 +51,7 @@ type entry struct {
 	flags                  entryFlags
 	volumeID               uint64
 	position, peerPosition Position
-	// blocks is that of a record, a settlement, a clean or a hole. A close ends the blocks.Count positions from position.
+	// blocks is the range that the entry changes. A close ends the blocks.Count positions from position.
 	blocks rangeset.Range
 	// sums has a checksum for each block of a record or a settlement, unless all are zeros.
 	sums []checksum.Sum
@@ -92,9 +92,6 @@ func decodeEntry(data []byte) (entry, error) {
 }
 
 func (e *entry) isWellFormed() bool {
-	if e.kind == kindCondition {
-		return volumestate.Condition(e.flags) <= volumestate.ImageReplaced && len(e.sums) == 0
-	}
 	allowed, isKnown := allowedFlags[e.kind]
 	mayHaveSums := e.kind == kindRecord || e.kind == kindSettlement
 	return isKnown && e.flags&^allowed == 0 && (len(e.sums) == 0 || mayHaveSums && int64(len(e.sums)) == e.blocks.Count)

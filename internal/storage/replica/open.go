@@ -19,6 +19,8 @@ type Layout struct {
 	SizeBytes int64
 	// IsSparse means that the checksums of a range are allocated only before its first write.
 	IsSparse bool
+	// IsUnfinished means that no guest has used the volume, whose creation or import has yet to end.
+	IsUnfinished bool
 }
 
 // Create durably replaces the metadata by that of a new replica in condition, and extends the image. With erase
@@ -32,7 +34,10 @@ func (r *Replica) Create(t *task.Task, layout Layout, condition volumestate.Cond
 			return err
 		}
 		if !erase {
-			r.state.Table.Fill(0, r.blockCount, checksum.Unknown)
+			r.forgetSums(r.GetBlocks(), condition == volumestate.RolledBack)
+		}
+		if layout.IsUnfinished {
+			r.state.Stage = volumestate.Unfinished
 		}
 		r.applyCondition(condition)
 		_, err := r.Checkpoint(t)
@@ -45,6 +50,14 @@ func (r *Replica) createState(t *task.Task, layout Layout, tableID uint64) (err 
 	initial := volumestate.Initial{BlockCount: r.blockCount, IsSparse: layout.IsSparse, TableID: tableID}
 	r.state, err = volumestate.Create(t, r.store.GetStateOptions(r.Scheduler, r.volumeID, r.metadataPrefix), initial)
 	return err
+}
+
+// forgetSums leaves blocks without checksums. With isLost they have had some, so no content is accepted for them.
+func (r *Replica) forgetSums(blocks rangeset.Range, isLost bool) {
+	r.state.Table.Fill(blocks.First, blocks.Count, checksum.Unknown)
+	if isLost {
+		r.state.Bad.Add(blocks)
+	}
 }
 
 // load runs body, and adds the replica to its store. No checkpoint retires entries in between.
@@ -75,11 +88,11 @@ func (r *Replica) Open(t *task.Task, layout Layout) error {
 		if loss != nil {
 			r.store.options.Logger.Error("the volume's metadata is lost or old, so every block will be compared with the peer's",
 				"path", r.Image.Path, "error", loss)
-			r.AssumeCondition(volumestate.RolledBack)
+			r.applyCondition(volumestate.RolledBack)
 		}
 		if size, err := r.Image.GetSize(t); err == nil && size < r.blockCount*block.Size {
 			r.store.options.Logger.Error("the image is truncated, so every block will be compared with the peer's", "path", r.Image.Path)
-			r.AssumeCondition(volumestate.ImageReplaced)
+			r.applyCondition(volumestate.ImageReplaced)
 		}
 		if r.Image.offlineCause == nil {
 			_ = r.Image.SyncUnconfirmed(t) // After an error, each Examine tries again.
@@ -95,14 +108,15 @@ func (r *Replica) loadState(t *task.Task, layout Layout, tableID uint64) (loss, 
 		if err := r.createState(t, layout, tableID); err != nil {
 			return nil, err
 		}
-		r.state.Table.Fill(0, r.blockCount, checksum.Unknown)
-		r.state.Bad.Add(r.GetBlocks()) // No content is proven.
+		r.hasLostState = true
+		r.forgetSums(r.GetBlocks(), !layout.IsUnfinished)
 		return err, nil
 	} else if err != nil {
 		return nil, err
 	}
 	r.blockCount = min(layout.SizeBytes/block.Size, r.state.GetBlockCount())
-	r.position, r.peerPosition = Position(r.state.Position), Position(r.state.PeerPosition)
+	r.position = Position(r.state.Position)
+	r.peerPosition.Store(r.state.PeerPosition)
 	r.condition.Store(uint32(r.state.Condition))
 	return r.replayLog(t), nil
 }
@@ -134,13 +148,13 @@ func (r *Replica) replayLog(t *task.Task) error {
 	return nil
 }
 
-// AssumeCondition is SetCondition for a defect that the next start would find again. The next checkpoint stores it.
-// A replica that has never held the volume stays NeverCopied.
-func (r *Replica) AssumeCondition(condition volumestate.Condition) {
-	if r.state.Condition == volumestate.NeverCopied {
-		condition = volumestate.NeverCopied
+// ApplyMissedGrowth follows Open, and grows the replica to sizeBytes, at which the volume may have been written since its checkpoint.
+func (r *Replica) ApplyMissedGrowth(t *task.Task, sizeBytes int64) error {
+	if missed := rangeset.Between(r.state.GetBlockCount(), max(sizeBytes/block.Size, r.state.GetBlockCount())); missed.Count > 0 {
+		r.state.Dirty.Add(missed)
+		r.forgetSums(missed, r.state.Condition == volumestate.RolledBack)
 	}
-	r.applyCondition(condition)
+	return r.Resize(t, sizeBytes, false)
 }
 
 // Resize durably sets the volume's size. With erase, a range that the volume never had reads as zeros, and
@@ -156,7 +170,7 @@ func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
 		return err
 	}
 	if !erase {
-		r.state.Table.Fill(added.First, added.Count, checksum.Unknown)
+		r.forgetSums(added, false)
 	}
 	if NeedsFullComparison(r.state.Condition) {
 		r.state.Dirty.Add(added)

@@ -9,6 +9,7 @@
 //	open_records.go  the records of interrupted writes, until settle.go executes a decision
 //	read.go          checked reads; examine.go and screen.go describe blocks for a comparison
 //	connection.go    what two replicas exchange, and the dirty set
+//	condition.go     how far the replica can be trusted
 //	checkpoint.go    storing the state, so that the log can reuse space
 //
 // Invariants:
@@ -63,7 +64,7 @@ type Replica struct {
 	// position is the highest one that the replica has appended, and durablePosition the highest that is known to be durable.
 	position, durablePosition Position
 	// peerPosition is the highest position that the peer is known to hold durably.
-	peerPosition Position
+	peerPosition atomic.Uint64
 	// pending holds the records from Append until they are closed or abandoned, in the order of their positions.
 	pending fifo.Queue[pendingRecord]
 	open    openRecords
@@ -73,6 +74,9 @@ type Replica struct {
 	lastOffset wal.Offset
 	// needsFlush means that the state refers to entries that must be durable before it is stored.
 	needsFlush bool
+	// hasLostState means that Open has found no state.
+	hasLostState   bool
+	checkpointLock task.Mutex
 	// condition is a copy of the state's, for other goroutines.
 	condition atomic.Uint32
 }
@@ -93,11 +97,6 @@ func (r *Replica) GetPosition() Position { return r.position }
 
 // GetLogEnd returns an offset that the log reaches only once the replica's entries so far are durable.
 func (r *Replica) GetLogEnd() wal.Offset { return max(r.lastOffset+1, r.store.summary.End.Offset) }
-
-// GetCondition returns how far the replica can be trusted. Any goroutine may call it.
-func (r *Replica) GetCondition() volumestate.Condition {
-	return volumestate.Condition(r.condition.Load())
-}
 
 // AddWorkingSet adds the memory that a write to the usable replica uses to s.
 func (r *Replica) AddWorkingSet(s *prefetch.Set) {

@@ -249,7 +249,7 @@ func TestGrowthIsDurable(t *testing.T) {
 
 func FuzzDecodeEntry(f *testing.F) {
 	f.Add((&entry{kind: kindRecord, volumeID: 1, position: 2, blocks: getBlock(3), sums: []checksum.Sum{4}}).appendTo(nil))
-	f.Add((&entry{kind: kindCondition, flags: entryFlags(volumestate.RolledBack)}).appendTo(nil))
+	f.Add((&entry{kind: kindClose, flags: flagDirty}).appendTo(nil))
 	f.Add(make([]byte, entryHeaderSize))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeEntry(data); err == nil {

@@ -77,6 +77,8 @@ type Store struct {
 	// failure is the log's error until a retry succeeds, and checkpointErr that of the latest checkpoint.
 	failure, checkpointErr atomic.Pointer[error]
 
+	isStarted atomic.Bool
+
 	// Only the log's executor uses the remaining fields. lock serializes Start, checkpoints and changes of replicas.
 	lock     task.Mutex
 	replicas []*Replica
@@ -90,7 +92,8 @@ type storePhase uint8
 const (
 	storeOpened storePhase = iota
 	storeStarted
-	storeClosed
+	// storeStopped takes no more checkpoints, since they would retire the entries of closed replicas.
+	storeStopped
 )
 
 // volumeLog holds the entries of one volume.
@@ -156,6 +159,7 @@ func (s *Store) Start(t *task.Task) error {
 			return err
 		}
 		s.phase = storeStarted
+		s.isStarted.Store(true)
 		s.handlePressure()
 		return nil
 	})
@@ -208,7 +212,7 @@ func (s *Store) handleLogError(err error) {
 	}
 	s.reportFailure(s.countDiskError(s.options.LogPath, err))
 	s.log.Go(func(t *task.Task) {
-		for t.Sleep(retryDelay); s.phase != storeClosed; t.Sleep(retryDelay) {
+		for t.Sleep(retryDelay); s.phase != storeStopped; t.Sleep(retryDelay) {
 			if s.log.Retry(t) == nil {
 				s.failure.Store(nil)
 				return
@@ -226,7 +230,7 @@ func (s *Store) handlePressure() {
 
 // relievePressure takes checkpoints until half of the ring is free.
 func (s *Store) relievePressure(t *task.Task) {
-	for delay := pollInterval; s.phase != storeClosed; delay = min(2*delay, retryDelay) {
+	for delay := pollInterval; s.phase != storeStopped; delay = min(2*delay, retryDelay) {
 		t.Sleep(delay)
 		hadFailed := s.GetCheckpointError() != nil
 		err := s.Checkpoint(t)
@@ -297,10 +301,25 @@ func (s *Store) removeReplica(t *task.Task, r *Replica) {
 	})
 }
 
-// Close follows the Close of every replica. After a Checkpoint before those, the next start replays nothing.
+// Stop takes the last checkpoint, so that the next start replays nothing. It precedes the Close of the replicas.
+func (s *Store) Stop(t *task.Task) error {
+	return s.runLocked(t, func(t *task.Task) error {
+		previous := s.phase
+		s.phase = storeStopped
+		if previous != storeStarted {
+			return nil
+		}
+		return s.checkpointLocked(t)
+	})
+}
+
+// Abandon frees the tasks of a store whose loop runs no more callbacks.
+func (s *Store) Abandon() { s.log.Abandon() }
+
+// Close follows the Close of every replica.
 func (s *Store) Close(t *task.Task) error {
 	return s.runLocked(t, func(t *task.Task) error {
-		s.phase = storeClosed
+		s.phase = storeStopped
 		return s.log.Close(t)
 	})
 }

@@ -190,7 +190,8 @@ func (r *Replica) dropEnded() {
 func (r *Replica) CloseRecord(position Position, isAlone bool) {
 	flags := flagDirty
 	if !isAlone {
-		flags, r.peerPosition = 0, max(r.peerPosition, position)
+		flags = 0
+		r.NotePeerPosition(position)
 	}
 	closed := r.findPending(position)
 	closed.hasEnded = true

@@ -34,6 +34,17 @@ func (c Condition) String() string {
 // MaxBackupCount is the number of backups since which a volume can track its changes.
 const MaxBackupCount = 4
 
+// Stage tells a copy of a volume from the files of an unfinished creation.
+type Stage uint8
+
+// The values of Stage.
+const (
+	UnknownStage Stage = iota
+	// Unfinished means that the node has never shown the volume to guests, nor learned that its peer has.
+	Unfinished
+	Finished
+)
+
 // CleanStop is the evidence that an image was checked, apart from Unchecked, when its process stopped. The zero value is none.
 type CleanStop struct {
 	// ChangeToken is the image's store.Info.ChangeToken when the replica was at Position.
@@ -54,6 +65,7 @@ type Header struct {
 	// LogRun and LogOffset are a position that the node's log had durably reached.
 	LogRun    uint64    `json:"log_run"`
 	LogOffset uint64    `json:"log_offset"`
+	Stage     Stage     `json:"stage,omitzero"`
 	CleanStop CleanStop `json:"clean_stop,omitzero"`
 	// BackupIDs names the backup at which each set of State.Changed began, or holds 0.
 	BackupIDs [MaxBackupCount]uint64 `json:"backup_ids,omitzero"`

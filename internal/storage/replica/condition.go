@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"math"
+	"sort"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/storage/volumestate"
+)
+
+// This file says how far a replica can be trusted.
+
+// NeedsFullComparison reports that no dirty set describes how a replica in condition differs from its peer.
+func NeedsFullComparison(condition volumestate.Condition) bool {
+	return condition != volumestate.Current && condition != volumestate.Outdated
+}
+
+// GetCondition returns how far the replica can be trusted. Any goroutine may call it.
+func (r *Replica) GetCondition() volumestate.Condition {
+	return volumestate.Condition(r.condition.Load())
+}
+
+// SetCondition durably changes the condition. If that needs a full comparison, the whole volume becomes dirty, and no write may be pending.
+func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) error {
+	r.checkpointLock.Lock(t)
+	defer r.checkpointLock.Unlock()
+	if r.lastOffset != 0 { // A replay of earlier entries must not shrink the new dirty set.
+		if err := r.syncLog(t); err != nil {
+			return err
+		}
+	}
+	r.applyCondition(condition)
+	_, err := r.checkpointLocked(t)
+	return err
+}
+
+// applyCondition changes only the memory. A further defect does not hide a worse one.
+func (r *Replica) applyCondition(condition volumestate.Condition) {
+	previous := r.state.Condition
+	if condition != volumestate.Current && (previous == volumestate.NeverCopied || previous == volumestate.RolledBack && condition != volumestate.NeverCopied) {
+		condition = previous
+	}
+	r.state.Condition = condition
+	r.condition.Store(uint32(condition))
+	if NeedsFullComparison(condition) {
+		// The image need not be the one that those writes were changing, so no content may pass as torn.
+		r.open.removeBetween(1, math.MaxUint64, r.storeSums)
+		r.state.Dirty.Add(rangeset.Range{Count: r.state.GetBlockCount()})
+	}
+}
+
+// MarkFinished precedes the first request of a guest, so it is durable with the record of any write.
+func (r *Replica) MarkFinished() {
+	if r.state.Stage != volumestate.Finished {
+		r.commitIfRoom(entry{kind: kindFinish})
+	}
+}
+
+// History is what a replica's metadata tells about the use of its volume, which a stale catalog may have forgotten.
+type History struct {
+	Stage volumestate.Stage
+	// IsUnused means that the metadata is lost, or that it is the result of Create and of nothing later.
+	IsUnused bool
+	// InitializedSize is the largest size that the volume has had, up to the first block that has never had a checksum.
+	InitializedSize int64
+}
+
+// GetHistory follows Open.
+func (r *Replica) GetHistory() History {
+	if r.hasLostState {
+		return History{IsUnused: true}
+	}
+	history := History{Stage: r.state.Stage, IsUnused: r.position == 0 && r.state.Condition != volumestate.RolledBack}
+	if r.state.Condition == volumestate.RolledBack && history.Stage == volumestate.Unfinished {
+		history.Stage = volumestate.UnknownStage // The lost entries may have changed it.
+	}
+	// A growth makes the added checksums unknown, and zeroes the blocks in ascending order. A bad block may lack its checksum too.
+	table, count := r.state.Table, r.state.GetBlockCount()
+	if count > 0 && table.HasUnknown(count-1, 1) {
+		count = int64(sort.Search(int(count), func(index int) bool { return table.HasUnknown(0, int64(index)+1) }))
+	}
+	history.InitializedSize = count * block.Size
+	return history
+}
