@@ -24,7 +24,7 @@ type Summary struct {
 
 // IsRolledBack reports that the replica of s lacks records that it had made durable, according to peer.
 func (s *Summary) IsRolledBack(peer *Summary) bool {
-	return s.Condition == volumestate.Current && s.Position < peer.PeerPosition && !faultpoint.IsActive("ignore-peer-position")
+	return !NeedsFullComparison(s.Condition) && s.Position < peer.PeerPosition && !faultpoint.IsActive("ignore-peer-position")
 }
 
 // CollectDifferences returns the blocks in which the replica of s may differ from its peer's.
