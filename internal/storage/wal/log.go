@@ -157,6 +157,9 @@ func (l *Log) restart(t *task.Task, prepare func() (header, error)) error {
 		next.isStopped, next.runs = false, next.runs.appendRun(l.options.Random(), next.durable)
 		err = l.storeHeader(t, next)
 	}
+	if err == nil {
+		err = l.zeroUnreadableBlocks(t)
+	}
 	if err != nil {
 		return fmt.Errorf("start the log %s: %w", l.options.Path, err)
 	}

@@ -83,7 +83,14 @@ func (l *Log) repairFiles(t *task.Task) error {
 				return err
 			}
 		}
-		zeros := bufferpool.AllocateAligned(block.Size)
+	}
+	return nil
+}
+
+// zeroUnreadableBlocks follows the header of a new run. Before that, zeros could complete a torn batch.
+func (l *Log) zeroUnreadableBlocks(t *task.Task) error {
+	zeros := bufferpool.AllocateAligned(block.Size)
+	for target, defects := range l.defects {
 		for _, offset := range defects.unreadable {
 			if err := l.ring.transfer(t, store.Write, target, offset, zeros); err != nil {
 				return err
