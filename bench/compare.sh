@@ -2,13 +2,13 @@
 # Times systems alternately on rows of rows.txt, each run on a fresh system. It prints medians and
 # ranges, and then each build's ratios beside the targets. docs/guest.md lists the environment variables.
 #
-# Usage: compare.sh [qemu] [raw] [[NAME=]BIN_DIRECTORY | NAME=SCRIPT]...      (default: qemu raw twindisk=bin)
-#   The targets are checked for the last system.
+# Usage: compare.sh [qemu] [raw] [[NAME=]BIN_DIRECTORY | NAME=SCRIPT]...
+#   The default is qemu, raw, release 0.4.0 as old, and twindisk=bin. The targets are checked for the last system.
 set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-(($# > 0)) || set -- qemu raw "twindisk=$BIN_DIRECTORY"
+(($# > 0)) || set -- qemu raw "old=$("$BENCH_DIRECTORY/build-release.sh" e2607a65)" "twindisk=$BIN_DIRECTORY"
 systems=("$@")
 run_count=${RUNS:-3}
 require_value RUNS "$run_count" '[0-9]+'
@@ -56,6 +56,7 @@ for ((run = 0; run < run_count; run++)); do
 done
 rm -f -- "$log_file"
 echo "Every run's result is in $results_file" >&2
+echo "$(sed -n '0,/^model name/s/^model name\s*: //p' /proc/cpuinfo), $(nproc) CPUs"
 system_names=$(for system in "${systems[@]}"; do get_system_name "$system"; done)
 jq --slurp --raw-output --arg system_names "$system_names" --from-file "$BENCH_DIRECTORY/table.jq" "$results_file" --args "${rows[@]%%|*}"
 exit "$exit_status"

@@ -8,7 +8,7 @@
 #        measure.sh SYSTEM fio [FIO_OPTION...]
 #        measure.sh SYSTEM idle
 #   SYSTEM is a directory with a twindisk binary, qemu, raw (two copies without any server), or a
-#   script with the interface of qemu-quorum.sh that serves vhost-user.
+#   script with the interface of qemu-quorum.sh.
 set -euo pipefail
 shopt -s inherit_errexit
 # shellcheck source=bench/common.sh
@@ -140,8 +140,8 @@ case $system in
     ;;
   qemu)
     [[ $load == guest || $load == fio ]] || exit 0
-    protocol=nbd
-    start_system qemu "$storage"
+    [[ $load != fio ]] || protocol=nbd
+    PROTOCOL=$protocol start_system qemu "$storage"
     ;;
   *.sh)
     [[ $load == guest || $load == degraded ]] || exit 0

@@ -4,9 +4,10 @@
 #   qemu-quorum.sh up DIRECTORY VOLUME_COUNT VOLUME_BYTES
 #   qemu-quorum.sh down DIRECTORY
 #
-# Volume vmNN is the NBD export vmNN on DIRECTORY/vmNN.sock. It is a quorum of a local sparse
-# file and an NBD export of the secondary, so a write or flush completes on both copies before
-# its reply, and reads are local. DIRECTORY/{primary,secondary}/*.pid name the daemons.
+# Volume vmNN is served on DIRECTORY/vmNN.sock: by vhost-user-blk, or with PROTOCOL=nbd as the
+# NBD export vmNN. It is a quorum of a local sparse file and an NBD export of the secondary, so a
+# write or flush completes on both copies before its reply, and reads are local.
+# DIRECTORY/{primary,secondary}/*.pid name the daemons.
 #
 # The configuration is the fastest that was found for QEMU 7.2: direct native AIO, eight
 # daemons for each node (it aborts when a client leaves an export that has an iothread), and a
@@ -14,7 +15,7 @@
 set -euo pipefail
 shopt -s nullglob
 
-readonly DAEMONS_PER_NODE=8
+readonly DAEMONS_PER_NODE=8 QUEUE_COUNT=4
 
 exit_with_usage() {
   echo "usage: $0 up DIRECTORY VOLUME_COUNT VOLUME_BYTES | down DIRECTORY" >&2
@@ -22,7 +23,7 @@ exit_with_usage() {
 }
 
 start_daemon() {
-  local node=$1 shard=$2 index volume image
+  local node=$1 shard=$2 index volume image export_type=nbd
   # QEMU's option syntax escapes a comma by doubling it.
   local option_directory=${directory//,/,,}
   local options=(--nbd-server "addr.type=unix,addr.path=$option_directory/$node/$shard.sock")
@@ -38,9 +39,13 @@ start_daemon() {
         --blockdev "node-name=remote-$volume,driver=nbd,export=$volume,server.type=unix,server.path=$option_directory/secondary/$shard.sock"
         --blockdev "node-name=$volume,driver=quorum,vote-threshold=2,read-pattern=fifo,children.0=local-$volume,children.1=remote-$volume"
       )
-      ln -sf "primary/$shard.sock" "$directory/$volume.sock"
+      if [[ ${PROTOCOL:-} == nbd ]]; then
+        ln -sf "primary/$shard.sock" "$directory/$volume.sock"
+      else
+        export_type="vhost-user-blk,num-queues=$QUEUE_COUNT,addr.type=unix,addr.path=$option_directory/$volume.sock"
+      fi
     fi
-    options+=(--export "type=nbd,id=$volume,node-name=$volume,writable=on")
+    options+=(--export "type=$export_type,id=$volume,node-name=$volume,writable=on")
   done
   qemu-storage-daemon --daemonize --pidfile "$directory/$node/$shard.pid" "${options[@]}"
 }

@@ -10,11 +10,9 @@ source "$(dirname -- "$0")/common.sh"
 require_value SYSTEM "${1:-}" 'qemu|twindisk'
 rates=("${@:2}")
 ((${#rates[@]} > 0)) || rates=(5000 20000 50000 100000 200000 300000 450000 600000)
-protocol=vhost-user
-[[ $1 != qemu ]] || protocol=nbd
 start_system "$1" tmpfs 2>/dev/null
 for rate in "${rates[@]}"; do
-  run_load peak-4k "$protocol" --rate "$rate" --touched 1GiB --warmup 500ms --read-back=false --json --quiet |
+  run_load peak-4k "${PROTOCOL:-vhost-user}" --rate "$rate" --touched 1GiB --warmup 500ms --read-back=false --json --quiet |
     jq --raw-output --argjson rate "$rate" '
       [$rate, (.writes_per_second, .write.p50_us, .write.p99_us | round), ([.servers[].cores] | add * 10 | round / 10)] | @tsv'
 done
