@@ -76,11 +76,6 @@ func newFleetCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  withOperator(registerPairs),
 	}, &cobra.Command{
-		Use:   "renew-incarnation",
-		Short: "Declare that an external etcd cluster was restored; run it before any node can reach that cluster",
-		Args:  cobra.NoArgs,
-		RunE:  withOperator(renewIncarnation),
-	}, &cobra.Command{
 		Use:   "reclaim-space",
 		Short: "Shrink the witness's database, and let a full witness accept writes again",
 		Args:  cobra.NoArgs,
@@ -181,15 +176,6 @@ func removePair(cmd *cobra.Command, operator *witness.Operator, pair string, isF
 	}
 	return printResult(cmd, map[string]any{"pair": pair, "was_known": wasKnown},
 		"Pair %s is removed, and the witness refuses its certificates.", pair)
-}
-
-func renewIncarnation(cmd *cobra.Command, operator *witness.Operator, _ []string) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
-	defer cancel()
-	if err := operator.RenewIncarnation(ctx); err != nil {
-		return err
-	}
-	return printResult(cmd, map[string]bool{"is_renewed": true}, "The witness has a new incarnation. Each pair can fail over again once it has confirmed its record.")
 }
 
 func reclaimWitnessSpace(cmd *cobra.Command, operator *witness.Operator, _ []string) error {

@@ -20,7 +20,7 @@ func newInitCommand() *cobra.Command {
 		"Copy a host's files to /etc/twindisk on that host. Configuration files are never replaced, and keys only by `init rekey`."
 	directory := new(provision.Fleet)
 	command.PersistentFlags().StringVar((*string)(directory), "dir", "twindisk-fleet", "fleet directory, which holds the CA")
-	command.AddCommand(newInitWitnessCommand(directory), newInitEtcdCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory), newInitRekeyCommand(directory))
+	command.AddCommand(newInitWitnessCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory), newInitRekeyCommand(directory))
 	return command
 }
 
@@ -49,35 +49,13 @@ func newInitWitnessCommand(directory *provision.Fleet) *cobra.Command {
 	return command
 }
 
-func newInitEtcdCommand(directory *provision.Fleet) *cobra.Command {
-	return &cobra.Command{
-		Use:   "etcd HOST[:PORT]...",
-		Short: "Create the fleet's CA, with an existing etcd cluster as the witness",
-		Long:  fmt.Sprintf("Create the fleet's CA, with an existing etcd cluster as the witness. PORT defaults to %d.", provision.DefaultEtcdPort),
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, endpoints []string) error {
-			if err := directory.CreateForEtcd(endpoints); err != nil {
-				return err
-			}
-			operatorDirectory := filepath.Dir(directory.OperatorConfigPath())
-			operator, pair := provision.EtcdOperatorFiles, provision.EtcdPairFiles
-			return printResult(cmd, map[string][]string{"directories": {operatorDirectory}},
-				"Add the cluster's %s, and an administrator's %s and %s, to %s.\n"+
-					"After `init pair`, add %s, and %s and %s with the common name %s, to both nodes' directories.",
-				operator.CA, operator.Certificate, operator.Key, operatorDirectory,
-				pair.CA, pair.Certificate, pair.Key, pki.FormatPairCommonName("PAIR"))
-		},
-	}
-}
-
 func newInitPairCommand(directory *provision.Fleet) *cobra.Command {
 	var options provision.PairOptions
 	command := &cobra.Command{
 		Use:   "pair NAME HOST_A[:PORT] HOST_B[:PORT]",
 		Short: "Create the two nodes of a pair",
 		Long: fmt.Sprintf("Create the two nodes of a pair. PORT defaults to %d.\n"+
-			"The witness need not be running: it registers the pair at its first request.\n"+
-			"An existing etcd cluster needs `twindisk fleet register NAME`.", provision.DefaultReplicationPort),
+			"The witness need not be running: it registers the pair at its first request.", provision.DefaultReplicationPort),
 		Args: cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			options.Name, options.Addresses = arguments[0], [2]string(arguments[1:])

@@ -30,17 +30,13 @@ type Client struct {
 	// A witness with a slow disk is slow only for writes.
 	readTimer, writeTimer requestTimer
 	// latest is the result of the latest Read or Swap, or nil if that has failed.
-	latest    atomic.Pointer[storedSnapshot]
-	revisions revisionStore
+	latest atomic.Pointer[storedSnapshot]
 }
 
 // storedSnapshot is a snapshot with the bytes that encode it, by key. It is immutable.
 type storedSnapshot struct {
 	membership.Snapshot
 	values map[string][]byte
-	// bound has the revision of newestKey, the key of the pair's state that was written last.
-	bound     revisionBound
-	newestKey string
 }
 
 func (s *storedSnapshot) matches(expected membership.Snapshot) bool {
@@ -58,7 +54,7 @@ func Dial(settings config.WitnessClient, pair string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{pool: pool, prefix: formatPairPrefix(pair), revisions: revisionStore{region: make([]byte, RevisionRegionSize)}}, nil
+	return &Client{pool: pool, prefix: formatPairPrefix(pair)}, nil
 }
 
 // Close closes the connections, and fails the calls in progress.
@@ -94,8 +90,7 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 		stored = &current
 		c.latest.Store(nil)
 	}
-	bound := c.revisions.loadBound()
-	conditions := append(c.listIdentityConditions(stored), stored.compareValue(c.prefix+recordKey))
+	conditions := []clientv3.Cmp{stored.compareValue(IncarnationKey), stored.compareValue(c.prefix + recordKey)}
 	if !expected.MatchesAnyLease {
 		conditions = append(conditions, stored.compareValue(c.prefix+leaseKey))
 	}
@@ -108,7 +103,7 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	if err != nil {
 		return membership.Snapshot{}, err
 	}
-	result, err := c.decodeSnapshot(response.Txn(), bound)
+	result, err := c.decodeSnapshot(response.Txn())
 	return result.Snapshot, err
 }
 
@@ -123,7 +118,7 @@ func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error 
 			}
 			stored = &current
 		}
-		bound, conditions := c.revisions.loadBound(), c.listIdentityConditions(stored)
+		conditions := []clientv3.Cmp{stored.compareValue(IncarnationKey)}
 		var writes []clientv3.Op
 		for node, checkpoint := range checkpoints {
 			key := c.prefix + formatCheckpointKey(block.NodeID(node))
@@ -141,7 +136,7 @@ func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error 
 			c.latest.Store(nil) // The next read selects a working member.
 			return err
 		}
-		current, err := c.decodeSnapshot(response.Txn(), bound)
+		current, err := c.decodeSnapshot(response.Txn())
 		if err != nil || response.Txn().Succeeded {
 			return err
 		}
@@ -216,42 +211,30 @@ func (c *Client) listSnapshotReads() []clientv3.Op {
 
 func (c *Client) readSnapshot() (storedSnapshot, error) {
 	c.latest.Store(nil)
-	bound := c.revisions.loadBound()
 	response, err := c.read(clientv3.OpTxn(nil, c.listSnapshotReads(), nil))
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
-		err = fmt.Errorf("the pair is removed or not registered (see `twindisk fleet register`), the witness is not upgraded, or witness.tls.certificate is not the pair's: %w", err)
+		err = fmt.Errorf("the pair is removed (see `twindisk fleet register`), or tls.certificate is not the pair's: %w", err)
 	}
 	if err != nil {
 		return storedSnapshot{}, err
 	}
-	return c.decodeSnapshot(response.Txn(), bound)
+	return c.decodeSnapshot(response.Txn())
 }
 
-// decodeSnapshot also stores a valid result as the latest. bound is from before the request. Below it, a new incarnation starts.
-func (c *Client) decodeSnapshot(response *clientv3.TxnResponse, bound revisionBound) (storedSnapshot, error) {
-	stored := storedSnapshot{values: map[string][]byte{}, bound: revisionBound{clusterID: response.Header.GetClusterId(), raftTerm: response.Header.GetRaftTerm()}}
+// decodeSnapshot also stores a valid result as the latest.
+func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot, error) {
+	stored := storedSnapshot{values: map[string][]byte{}}
 	for _, result := range response.Responses {
 		for _, entry := range result.GetResponseRange().GetKvs() {
 			stored.values[string(entry.Key)] = entry.Value
-			if strings.HasPrefix(string(entry.Key), c.prefix+statePrefix) && entry.ModRevision > stored.bound.revision {
-				stored.bound.revision, stored.newestKey = entry.ModRevision, string(entry.Key)
-			}
 			if err := c.decodeKey(&stored.Snapshot, string(entry.Key), entry.Value); err != nil {
 				return storedSnapshot{}, err
 			}
 		}
 	}
 	if stored.Incarnation == "" {
-		return storedSnapshot{}, errors.New("the witness has no incarnation ID yet: upgrade every member, or for an external etcd cluster, run `twindisk fleet renew-incarnation`")
+		return storedSnapshot{}, errors.New("the witness has no incarnation ID yet")
 	}
-	if stored.bound.incarnationHash = hashIncarnation(stored.values[IncarnationKey]); bound.isAbove(stored.bound) {
-		c.latest.Store(nil)
-		return c.writeRestoreID()
-	}
-	if restoreID := stored.values[c.prefix+restoreKey]; restoreID != nil {
-		stored.Incarnation += "/" + string(restoreID)
-	}
-	c.revisions.storeBound(stored.bound, false)
 	c.latest.Store(&stored)
 	return stored, nil
 }

@@ -19,7 +19,6 @@ const (
 	statusPrefix  = "status/"
 	recordKey     = statePrefix + "record"
 	leaseKey      = statePrefix + "lease"
-	restoreKey    = statePrefix + "restore"
 	registeredKey = "registered"
 )
 
@@ -41,7 +40,7 @@ func IsNodeKey(pair, key string) bool {
 	isKeyOf := func(node block.NodeID) bool {
 		return name == formatCheckpointKey(node) || name == formatStatusKey(node) || name == formatVolumesKey(node)
 	}
-	return hasPrefix && (name == recordKey || name == leaseKey || name == restoreKey || isKeyOf(block.NodeA) || isKeyOf(block.NodeB))
+	return hasPrefix && (name == recordKey || name == leaseKey || isKeyOf(block.NodeA) || isKeyOf(block.NodeB))
 }
 
 func formatCheckpointKey(node block.NodeID) string {

@@ -2,7 +2,6 @@ package witness
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -99,22 +98,7 @@ func (o *Operator) RegisterPair(ctx context.Context, pair string) error {
 	if err != nil {
 		return err
 	}
-	// An external cluster gets its first incarnation ID here.
-	isMissing := clientv3.Compare(clientv3.CreateRevision(IncarnationKey), "=", 0)
-	if _, err := target.execute(ctx, clientv3.OpTxn([]clientv3.Cmp{isMissing}, []clientv3.Op{clientv3.OpPut(IncarnationKey, rand.Text())}, nil)); err != nil {
-		return err
-	}
 	return RegisterPair(ctx, target.kv, target.newAuthClient(), pair)
-}
-
-// RenewIncarnation declares that the witness may have lost state. Each pair's record
-// then permits nothing until its nodes have confirmed it.
-func (o *Operator) RenewIncarnation(ctx context.Context) error {
-	target, err := o.selectMember(ctx)
-	if err == nil {
-		_, err = target.execute(ctx, clientv3.OpPut(IncarnationKey, rand.Text()))
-	}
-	return err
 }
 
 // RemovePair revokes the access of pair, and hides it from ListPairs. It keeps the record and the

@@ -73,6 +73,7 @@ func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
 			grpc.WithContextDialer(target.dialSocket),
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 			grpc.WithNoProxy(),
+			grpc.WithUnaryInterceptor(requireWitness),
 			// The operator reads every pair's volumes in one response, and the default is 4 MiB.
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)),
 			// The jitter spreads a fleet's reconnections over 0.3 to 0.9 s.

@@ -169,6 +169,10 @@ func (n *Node) Validate() error {
 		checkFiles("tls", n.TLS),
 		n.Witness.validate(),
 	}
+	if n.Witness.TLS != (pki.Files{}) && n.Witness.TLS != n.TLS {
+		problems = append(problems, errors.New("witness.tls must be unset, because external etcd clusters are not supported: "+
+			"follow the runbook \"Replace an external etcd cluster\" before you upgrade this node"))
+	}
 	if n.ListenAddress == n.PeerAddress {
 		problems = append(problems, fmt.Errorf("peer_address must differ from listen_address %q", n.ListenAddress))
 	}

@@ -19,7 +19,7 @@ const (
 	DefaultWitnessRunDirectory  = "/run/twindisk-witness"
 )
 
-// WitnessClient says how to reach the witness, or an existing etcd cluster.
+// WitnessClient says how to reach the witness.
 type WitnessClient struct {
 	// Endpoints holds each member as HOST:PORT or https://HOST:PORT.
 	Endpoints []string  `toml:"endpoints"`

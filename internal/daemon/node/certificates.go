@@ -35,7 +35,7 @@ type certificateMonitor struct {
 
 	mutex        sync.Mutex
 	certificates map[string]admin.Certificate
-	// revocationErr is that of the latest read of the lists of revoked keys.
+	// revocationErr is that of the latest read of the list of revoked keys.
 	revocationErr error
 }
 
@@ -74,23 +74,14 @@ func (m *certificateMonitor) refreshFiles(ctx context.Context) {
 }
 
 func (m *certificateMonitor) readFiles() {
-	own, witness, node := m.config.TLS, m.config.Witness.TLS, "node "+m.config.Node.String()
+	own, node := m.config.TLS, "node "+m.config.Node.String()
 	var ownExpiry int64
 	if expiry := m.readFile(node, pki.ReadExpiry, own); !expiry.IsZero() {
 		ownExpiry = expiry.Unix()
 	}
 	m.ownExpiry.Store(ownExpiry)
 	m.readFile(node+"'s CA", pki.ReadAuthorityExpiry, own)
-	if witness.Certificate != own.Certificate {
-		m.readFile(node+"'s witness user", pki.ReadExpiry, witness)
-	}
-	if witness.CA != own.CA {
-		m.readFile(node+"'s witness CA", pki.ReadAuthorityExpiry, witness)
-	}
 	_, err := pki.LoadRevocationList(own)
-	if err == nil && witness.CA != own.CA {
-		_, err = pki.LoadRevocationList(witness)
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.revocationErr = err

@@ -262,11 +262,6 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
 		return options, err
 	}
-	revisionRegion, err := options.Volatile.Map("witness-revision", witness.RevisionRegionSize)
-	if err != nil {
-		return options, err
-	}
-	n.witness.SetRevisionRegion(revisionRegion)
 	if n.frontend, err = openFrontend(settings, n.polling, n.disk, options.Volatile, n.logger); err != nil {
 		return options, err
 	}

@@ -25,15 +25,6 @@ import (
 const (
 	DefaultReplicationPort = 7420
 	DefaultWitnessPort     = 7421
-	DefaultEtcdPort        = 2379
-)
-
-const etcdCAFile = "etcd-ca.crt"
-
-// The credentials for an existing etcd cluster. Their names differ, so that one host can hold both.
-var (
-	EtcdOperatorFiles = pki.Files{CA: etcdCAFile, Certificate: "etcd-operator.crt", Key: "etcd-operator.key"}
-	EtcdPairFiles     = pki.Files{CA: etcdCAFile, Certificate: "etcd-pair.crt", Key: "etcd-pair.key"}
 )
 
 // Fleet is the path of a fleet directory. It holds ca/, operator/, metrics/,
@@ -138,24 +129,8 @@ func (f Fleet) listMemberHosts(member string) ([]string, error) {
 	return settings.ListOwnHosts(), nil
 }
 
-// CreateForEtcd is CreateWitness for an existing etcd cluster, whose endpoints are HOST or HOST:PORT.
-// It writes no member. The operator adds EtcdOperatorFiles to operator/, and EtcdPairFiles to each node's directory.
-func (f Fleet) CreateForEtcd(endpoints []string) error {
-	settings := config.Fleet{Witness: config.WitnessClient{Endpoints: endpoints, TLS: EtcdOperatorFiles}}
-	settings.Witness.Endpoints = settings.Witness.ListAddresses()
-	for index, address := range settings.Witness.Endpoints {
-		settings.Witness.Endpoints[index] = addDefaultPort(address, DefaultEtcdPort)
-	}
-	if err := settings.Validate(); err != nil {
-		return err
-	}
-	_, err := f.createOperator(settings.Witness)
-	return err
-}
-
 func (f Fleet) createOperator(witness config.WitnessClient) (*pki.Authority, error) {
-	if existing, err := config.LoadFleet(f.OperatorConfigPath()); err == nil &&
-		(!slices.Equal(existing.Witness.Endpoints, witness.Endpoints) || usesEtcdFiles(existing.Witness) != usesEtcdFiles(witness)) {
+	if existing, err := config.LoadFleet(f.OperatorConfigPath()); err == nil && !slices.Equal(existing.Witness.Endpoints, witness.Endpoints) {
 		return nil, fmt.Errorf("%s already has a witness at %v: to move it, first edit %s", f, existing.Witness.Endpoints, f.OperatorConfigPath())
 	}
 	// Every directory with credentials has a copy of ca.crt.
@@ -174,10 +149,6 @@ func (f Fleet) createOperator(witness config.WitnessClient) (*pki.Authority, err
 	return authority, config.Create(f.OperatorConfigPath(), &config.Fleet{Witness: witness})
 }
 
-func usesEtcdFiles(witness config.WitnessClient) bool {
-	return filepath.Base(witness.TLS.CA) == etcdCAFile
-}
-
 // PairOptions describes a pair. An empty directory selects the default.
 type PairOptions struct {
 	Name string
@@ -188,7 +159,7 @@ type PairOptions struct {
 	Configure func(*config.Node)
 }
 
-// CreatePair writes the directories of both nodes. CreateWitness or CreateForEtcd must have run.
+// CreatePair writes the directories of both nodes. CreateWitness must have run.
 func (f Fleet) CreatePair(options PairOptions) error {
 	if err := pki.ValidatePairName(options.Name); err != nil {
 		return err
@@ -198,7 +169,7 @@ func (f Fleet) CreatePair(options PairOptions) error {
 	}
 	operator, err := config.LoadFleet(f.OperatorConfigPath())
 	if err != nil {
-		return fmt.Errorf("run `twindisk init witness` or `twindisk init etcd` first: %w", err)
+		return fmt.Errorf("run `twindisk init witness` first: %w", err)
 	}
 	authority, err := pki.LoadAuthority(f.join("ca"))
 	if err != nil {
@@ -213,9 +184,6 @@ func (f Fleet) CreatePair(options PairOptions) error {
 		settings.ListenAddress = addDefaultPort(options.Addresses[node], DefaultReplicationPort)
 		settings.PeerAddress = addDefaultPort(options.Addresses[node.Peer()], DefaultReplicationPort)
 		settings.Witness.Endpoints = operator.Witness.Endpoints
-		if usesEtcdFiles(operator.Witness) {
-			settings.Witness.TLS = EtcdPairFiles
-		}
 		if options.Configure != nil {
 			options.Configure(settings)
 		}

@@ -71,29 +71,6 @@ func TestRepeatedInitKeepsKeysAndEdits(t *testing.T) {
 	require.ErrorContains(t, fleet.CreateWitness(WitnessOptions{Addresses: witness.Addresses[:1]}), "already has a witness")
 }
 
-func TestExistingEtcdClusterHasItsOwnCredentials(t *testing.T) {
-	fleet := Fleet(t.TempDir())
-	require.ErrorContains(t, fleet.CreateForEtcd([]string{"http://e0.example:2379"}), "must be HOST:PORT")
-	endpoints := []string{"e0.example", "https://e1.example:2380/"}
-	require.NoError(t, fleet.CreateForEtcd(endpoints))
-	require.NoError(t, fleet.CreateForEtcd(endpoints))
-	require.Empty(t, fleet.ListMembers())
-	require.NoError(t, fleet.CreatePair(PairOptions{Name: "p", Addresses: [2]string{"192.0.2.10", "192.0.2.11"}}))
-
-	node, err := config.LoadNode(fleet.NodeConfigPath("p", block.NodeB))
-	require.NoError(t, err)
-	require.Equal(t, []string{"e0.example:2379", "e1.example:2380"}, node.Witness.Endpoints)
-	require.Equal(t, pki.Files{
-		CA: fleet.join("p", "b", "etcd-ca.crt"), Certificate: fleet.join("p", "b", "etcd-pair.crt"), Key: fleet.join("p", "b", "etcd-pair.key"),
-	}, node.Witness.TLS)
-	_, _, err = pki.NewReplicationConfigs(node.TLS, "p", block.NodeB)
-	require.NoError(t, err)
-
-	embedded := Fleet(t.TempDir())
-	require.NoError(t, embedded.CreateWitness(WitnessOptions{Addresses: []string{"w.example"}}))
-	require.ErrorContains(t, embedded.CreateForEtcd([]string{"w.example:7421"}), "already has a witness")
-}
-
 func TestCertificateFollowsTheWitnessAddress(t *testing.T) {
 	const oldHost, newHost = "192.0.2.3", "w.example"
 	createWitness := func(fleet Fleet) error { return fleet.CreateWitness(WitnessOptions{Addresses: []string{newHost}}) }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -25,6 +26,8 @@ var (
 	errDenied        = status.Error(codes.PermissionDenied, "this certificate may not call this witness method")
 	errNoIncarnation = status.Error(codes.Unavailable, "no quorum of the witness members holds the incarnation ID")
 )
+
+var responseHeader = metadata.Pairs(witness.ResponseHeader, "1")
 
 // gate runs before etcd's own authorization. It holds all requests until that is
 // enabled, refuses revoked keys, limits pairs to the key-value service and their quota, and registers a pair at its first request.
@@ -56,6 +59,9 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 		if err := g.admitMember(addition.GetPeerURLs()); err != nil {
 			return nil, err
 		}
+	}
+	if err := grpc.SetHeader(ctx, responseHeader); err != nil {
+		return nil, err
 	}
 	response, err := handler(ctx, request)
 	if reply, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader && err == nil {

@@ -139,8 +139,6 @@ func TestIncarnationThatNoMemberHoldsIsNeverServed(t *testing.T) {
 		require.NotContains(t, seen, incarnation)
 		seen = append(seen, incarnation)
 	}
-	require.NoError(t, w.dialOperator().RenewIncarnation(t.Context()))
-	require.NotContains(t, seen, w.read(client).Incarnation)
 }
 
 func TestRecordOfFormat1IsMigratedAndReplaced(t *testing.T) {
