@@ -165,7 +165,7 @@ func TestNodeCheckNamesUnusableFile(t *testing.T) {
 	}{
 		{string(original) + "on_promote = ['true']", "are valid", 0},
 		{string(original) + "on_demote = ['./missing']", "on_demote: ", exitError},
-		{string(original) + "witness.tls = {ca = 'x', certificate = 'x', key = 'x'}", "witness.tls: ", exitError},
+		{string(original) + "witness.tls = {ca = 'x', certificate = 'x', key = 'x'}", "external etcd clusters are not supported", exitError},
 		{strings.Replace(string(original), `node = "a"`, `node = "b"`, 1), "not valid for node b", exitError},
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(test.text), 0o600))

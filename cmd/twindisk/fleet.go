@@ -19,8 +19,8 @@ import (
 // fleetRequestTimeout bounds each operation of a fleet command.
 const fleetRequestTimeout = 10 * time.Second
 
-// reclaimTimeout allows each member to rewrite a full database.
-const reclaimTimeout = 10 * time.Minute
+// longOperationTimeout allows for a write for each pair, or for each member to rewrite a full database.
+const longOperationTimeout = 10 * time.Minute
 
 // removalSilencePeriod is how long `fleet remove` watches for reports. It allows for one failed publication.
 const removalSilencePeriod = 2*witness.StatusInterval + 2*witness.CallTimeout
@@ -75,6 +75,13 @@ func newFleetCommand() *cobra.Command {
 		Short: "Create the etcd users of pairs ahead of their first start, or after `fleet remove`",
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  withOperator(registerPairs),
+	}, &cobra.Command{
+		Use:   "confirm-witness",
+		Short: "State that the restarted witness was not restored from a backup",
+		Long: "State that no member of the witness has been restored from a backup. Each pair that waits since the\n" +
+			"witness has restarted then continues. After a restore this can lose data: empty the witness instead.",
+		Args: cobra.NoArgs,
+		RunE: withOperator(confirmWitness),
 	}, &cobra.Command{
 		Use:   "reclaim-space",
 		Short: "Shrink the witness's database, and let a full witness accept writes again",
@@ -178,8 +185,22 @@ func removePair(cmd *cobra.Command, operator *witness.Operator, pair string, isF
 		"Pair %s is removed, and the witness refuses its certificates.", pair)
 }
 
+func confirmWitness(cmd *cobra.Command, operator *witness.Operator, _ []string) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), longOperationTimeout)
+	defer cancel()
+	result, err := operator.ConfirmRecords(ctx)
+	if err != nil {
+		return err
+	}
+	if len(result.LostPairs) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the witness has lost the records of these pairs, so see `twindisk status` there: %s.\n",
+			strings.Join(result.LostPairs, ", "))
+	}
+	return printResult(cmd, result, "Records confirmed: %d.", len(result.ConfirmedPairs))
+}
+
 func reclaimWitnessSpace(cmd *cobra.Command, operator *witness.Operator, _ []string) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), reclaimTimeout)
+	ctx, cancel := context.WithTimeout(cmd.Context(), longOperationTimeout)
 	defer cancel()
 	if err := operator.ReclaimSpace(ctx); err != nil {
 		return err

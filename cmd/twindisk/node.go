@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -37,9 +36,5 @@ func checkNodeFiles(settings *config.Node) error {
 	if _, _, err := pki.NewReplicationConfigs(settings.TLS, settings.Pair, settings.Node); err != nil {
 		return err
 	}
-	_, err := pki.NewClientConfig(settings.Witness.TLS)
-	if err != nil {
-		err = fmt.Errorf("witness.tls: %w", err)
-	}
-	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings))
+	return errors.Join(hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings))
 }

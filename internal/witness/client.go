@@ -31,12 +31,16 @@ type Client struct {
 	readTimer, writeTimer requestTimer
 	// latest is the result of the latest Read or Swap, or nil if that has failed.
 	latest atomic.Pointer[storedSnapshot]
+	// fence is a snapshot under whose record PublishPosition has not been refused, or nil.
+	fence atomic.Pointer[storedSnapshot]
 }
 
 // storedSnapshot is a snapshot with the bytes that encode it, by key. It is immutable.
 type storedSnapshot struct {
 	membership.Snapshot
 	values map[string][]byte
+	// recordRevision is the etcd revision of the record. Within one incarnation, it identifies the record.
+	recordRevision int64
 }
 
 func (s *storedSnapshot) matches(expected membership.Snapshot) bool {
@@ -94,7 +98,10 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	if !expected.MatchesAnyLease {
 		conditions = append(conditions, stored.compareValue(c.prefix+leaseKey))
 	}
-	writes := []clientv3.Op{clientv3.OpPut(c.prefix+recordKey, encodedRecord), clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
+	writes := []clientv3.Op{clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
+	if record != stored.Record { // A renewal must keep the record's revision, on which publications are conditional.
+		writes = append(writes, clientv3.OpPut(c.prefix+recordKey, encodedRecord))
+	}
 	response, err := c.write(clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
 	if errors.Is(err, rpctypes.ErrNoSpace) {
 		// etcd also returns this for a write that it has applied, and that has exceeded the quota.
@@ -227,15 +234,21 @@ func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot,
 	for _, result := range response.Responses {
 		for _, entry := range result.GetResponseRange().GetKvs() {
 			stored.values[string(entry.Key)] = entry.Value
+			if string(entry.Key) == c.prefix+recordKey {
+				stored.recordRevision = entry.ModRevision
+			}
 			if err := c.decodeKey(&stored.Snapshot, string(entry.Key), entry.Value); err != nil {
 				return storedSnapshot{}, err
 			}
 		}
 	}
 	if stored.Incarnation == "" {
-		return storedSnapshot{}, errors.New("the witness has no incarnation ID yet")
+		return storedSnapshot{}, errNoIncarnation
 	}
+	confirmation := formatConfirmation(stored.Incarnation, stored.Record)
+	stored.IsConfirmedByOperator = string(stored.values[c.prefix+confirmationKey]) == confirmation
 	c.latest.Store(&stored)
+	c.fence.Store(&stored)
 	return stored, nil
 }
 
@@ -247,6 +260,8 @@ func (c *Client) decodeKey(snapshot *membership.Snapshot, key string, value []by
 		snapshot.Record, err = decodeRecord(key, value)
 	case leaseKey:
 		snapshot.Lease, err = decodeValue[membership.Lease](key, value)
+	case positionKey:
+		snapshot.PublishedPosition, err = decodePosition(key, value)
 	case formatCheckpointKey(block.NodeA):
 		snapshot.Checkpoints[block.NodeA], err = decodeValue[membership.Checkpoint](key, value)
 	case formatCheckpointKey(block.NodeB):

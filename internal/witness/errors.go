@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+var errNoIncarnation = errors.New("the witness has no incarnation ID yet")
+
 const noAnswer = "no answer in time"
 
 // connectionCauses maps a part of gRPC's text to a short cause. gRPC keeps only the text of a connection's error.

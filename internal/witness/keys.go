@@ -12,14 +12,19 @@ import (
 // IncarnationKey holds the witness's incarnation ID, as plain text. Every pair may read it.
 const IncarnationKey = "/twindisk/incarnation"
 
+// EndedIncarnationPrefix precedes each ID that IncarnationKey has held in this database. The values are empty.
+const EndedIncarnationPrefix = "/twindisk/ended-incarnations/"
+
 // A pair's keys, below /twindisk/pairs/PAIR/.
 const (
-	fleetPrefix   = "/twindisk/pairs/"
-	statePrefix   = "state/"
-	statusPrefix  = "status/"
-	recordKey     = statePrefix + "record"
-	leaseKey      = statePrefix + "lease"
-	registeredKey = "registered"
+	fleetPrefix     = "/twindisk/pairs/"
+	statePrefix     = "state/"
+	statusPrefix    = "status/"
+	recordKey       = statePrefix + "record"
+	leaseKey        = statePrefix + "lease"
+	positionKey     = statePrefix + "position"
+	confirmationKey = statePrefix + "confirmation"
+	registeredKey   = "registered"
 )
 
 // removedValue replaces the empty value of registeredKey until the pair is registered again.

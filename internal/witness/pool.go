@@ -104,12 +104,19 @@ func (p *memberPool) close() error {
 
 func (p *memberPool) getPreferred() *member { return p.members[p.preferred.Load()] }
 
-// read runs a linearizable read. It asks one more member after each failure and
-// each hedgeDelay, and prefers the first that answers from then on. It fails once every member has failed.
+// read runs a linearizable read.
 func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	return callAnyMember(ctx, p, func(ctx context.Context, target *member) (clientv3.OpResponse, error) {
+		return target.execute(ctx, operation)
+	})
+}
+
+// callAnyMember runs call, which must be idempotent and need a quorum. It asks one more member after each failure and
+// each hedgeDelay, and prefers the first that answers from then on. It fails once every member has failed.
+func callAnyMember[T any](ctx context.Context, p *memberPool, call func(context.Context, *member) (T, error)) (T, error) {
 	type answer struct {
 		index    int
-		response clientv3.OpResponse
+		response T
 		err      error
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -122,7 +129,7 @@ func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.
 		if startedCount < len(p.members) {
 			index := (first + startedCount) % len(p.members)
 			go func() {
-				response, err := p.members[index].execute(ctx, operation)
+				response, err := call(ctx, p.members[index])
 				answers <- answer{index, response, err}
 				// This member may recover long before the request to an unresponsive one times out.
 				for err != nil {
@@ -131,7 +138,7 @@ func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.
 						return
 					case <-time.After(hedgeDelay):
 					}
-					if response, err = p.members[index].execute(ctx, operation); err == nil {
+					if response, err = call(ctx, p.members[index]); err == nil {
 						answers <- answer{index, response, nil}
 					}
 				}
@@ -149,7 +156,8 @@ func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.
 			problems = append(problems, result.err)
 		}
 	}
-	return clientv3.OpResponse{}, poolError(problems)
+	var zero T
+	return zero, poolError(problems)
 }
 
 func (m *member) newAuthClient() clientv3.Auth {
@@ -162,14 +170,20 @@ func (m *member) newAuthClient() clientv3.Auth {
 func (m *member) execute(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
 	for {
 		response, err := m.kv.Do(ctx, operation)
-		if err == nil {
-			return response, nil
-		}
-		if status.Code(err) == codes.Unauthenticated {
-			_ = (*m.socket.Load()).Close() // The key is revoked, and only a new handshake presents its replacement.
-		}
 		if !errors.Is(err, rpctypes.ErrAuthOldRevision) && !errors.Is(err, rpctypes.ErrLeaderChanged) {
-			return response, memberError{m.address, err}
+			return response, m.wrapError(err)
 		}
 	}
+}
+
+// wrapError returns nil for nil. After a refusal of this host's key it closes the socket, because only a new handshake
+// presents the key's replacement.
+func (m *member) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if status.Code(err) == codes.Unauthenticated {
+		_ = (*m.socket.Load()).Close() // It has no data to lose.
+	}
+	return memberError{m.address, err}
 }

@@ -36,9 +36,13 @@ func main() {
 	executable := flag.String("twindisk", "bin/twindisk", "the twindisk program")
 	parent := flag.String("dir", "/var/tmp", "where to create the temporary fleet directory")
 	pairCount := flag.Int("pairs", 4000, "number of simulated pairs, at least 10")
+	var load degradedLoad
+	flag.IntVar(&load.pairCount, "degraded", 0, "number of further pairs that are degraded, and publish their log positions")
+	flag.DurationVar(&load.flushInterval, "flush-interval", 0, "mean time between a publication and the next; 0 saturates the witness")
+	flag.DurationVar(&load.duration, "duration", 10*time.Second, "how long the degraded pairs publish")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	err := run(ctx, *executable, *parent, max(*pairCount, 10))
+	err := run(ctx, *executable, *parent, max(*pairCount, 10), load)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "witnessload:", err)
@@ -46,7 +50,7 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, executable, parent string, pairCount int) (err error) {
+func run(ctx context.Context, executable, parent string, pairCount int, load degradedLoad) (err error) {
 	directory, err := os.MkdirTemp(parent, "witnessload")
 	if err != nil {
 		return err
@@ -67,20 +71,23 @@ func run(ctx context.Context, executable, parent string, pairCount int) (err err
 		}
 	}
 	start := time.Now()
-	pairs := make([]*simulatedPair, pairCount)
-	if err := runConcurrently(pairCount, 32, func(index int) (err error) {
+	pairs := make([]*simulatedPair, pairCount+load.pairCount)
+	if err := runConcurrently(len(pairs), 32, func(index int) (err error) {
 		pairs[index], err = createPair(ctx, fleet, cluster.FormatPairName(index), [2]string(addresses))
 		return err
 	}); err != nil {
 		return err
 	}
-	fmt.Printf("created and registered %d pairs in %.1f s\n", pairCount, time.Since(start).Seconds())
+	fmt.Printf("created and registered %d pairs in %.1f s\n", len(pairs), time.Since(start).Seconds())
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var failureCount atomic.Int64
 	for _, pair := range pairs {
 		go pair.publishPeriodically(ctx, &failureCount)
+	}
+	if load.pairCount > 0 {
+		return load.measure(ctx, fleet, pairs[:pairCount], pairs[pairCount:])
 	}
 	time.Sleep(witness.StatusInterval)
 	for round := 0; round < 3 && ctx.Err() == nil; round++ {
@@ -143,20 +150,12 @@ func (p *simulatedPair) publishPeriodically(ctx context.Context, failureCount *a
 func measureSwaps(pairs []*simulatedPair) error {
 	latencies := make([]time.Duration, len(pairs))
 	err := runConcurrently(len(pairs), len(pairs), func(index int) error {
-		pair := pairs[index]
-		next := membership.Record{Term: pair.snapshot.Record.Term + 1, Primary: pair.snapshot.Record.Primary.Peer()}
 		start := time.Now()
-		snapshot, err := pair.client.Swap(pair.snapshot, next, membership.Lease{})
-		latencies[index] = time.Since(start).Round(100 * time.Microsecond)
-		if err == nil && snapshot.Record != next {
-			err = fmt.Errorf("swap returned %+v, expected %+v", snapshot.Record, next)
-		}
-		pair.snapshot = snapshot
+		err := pairs[index].swapPrimary()
+		latencies[index] = time.Since(start)
 		return err
 	})
-	slices.Sort(latencies)
-	count := len(latencies)
-	fmt.Printf("%d swaps at once: p50 %v, p99 %v, max %v\n", count, latencies[count/2], latencies[(count-1)*99/100], latencies[count-1])
+	printLatencies("swaps at once", latencies)
 	return err
 }
 
@@ -168,4 +167,26 @@ func runConcurrently(count, limit int, task func(index int) error) error {
 		group.Go(func() error { return task(index) })
 	}
 	return group.Wait()
+}
+
+func (p *simulatedPair) swapPrimary() error {
+	return p.swap(membership.Record{Term: p.snapshot.Record.Term + 1, Primary: p.snapshot.Record.Primary.Peer()}, membership.Lease{})
+}
+
+// swap fails unless the witness then holds record and lease.
+func (p *simulatedPair) swap(record membership.Record, lease membership.Lease) (err error) {
+	p.snapshot, err = p.client.Swap(p.snapshot, record, lease)
+	if err == nil && (p.snapshot.Record != record || p.snapshot.Lease != lease) {
+		err = fmt.Errorf("swap returned %+v, expected %+v and %+v", p.snapshot, record, lease)
+	}
+	return err
+}
+
+func printLatencies(name string, latencies []time.Duration) {
+	slices.Sort(latencies)
+	getPercentile := func(percent int) float64 { return latencies[(len(latencies)-1)*percent/100].Seconds() * 1000 }
+	if len(latencies) > 0 {
+		fmt.Printf("%7d %-13s p50 %6.1f ms, p99 %6.1f ms, max %6.1f ms\n",
+			len(latencies), name, getPercentile(50), getPercentile(99), getPercentile(100))
+	}
 }

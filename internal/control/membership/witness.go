@@ -23,6 +23,7 @@ type Lease struct {
 	// RenewedAt is when the holder sent the renewal, on its own clock. It is 0 after a release.
 	RenewedAt  time.Duration `json:"renewed_at"`
 	Checkpoint Checkpoint    `json:"checkpoint"`
+	Position   LogPosition   `json:"position,omitzero"`
 	// History is the holder's. It is zero after a release.
 	History History `json:"history,omitzero"`
 	// HasReplacedLease means that the holder's forced promotion has replaced a lease that may still be valid.
@@ -35,6 +36,10 @@ type Snapshot struct {
 	Incarnation string
 	Record      Record
 	Lease       Lease
+	// IsConfirmedByOperator means that an operator has stated that the witness has lost nothing since Record was written.
+	IsConfirmedByOperator bool
+	// PublishedPosition is the highest argument of Witness.PublishPosition that has taken effect.
+	PublishedPosition LogPosition
 	// Checkpoints holds what was last published for each node.
 	Checkpoints [2]Checkpoint
 	// ServingReports holds when each node published its latest status, in Unix milliseconds on its own clock.
@@ -42,6 +47,11 @@ type Snapshot struct {
 	ServingReports [2]int64
 	// MatchesAnyLease is set only in the argument of Witness.Swap, which then does not compare the lease.
 	MatchesAnyLease bool
+}
+
+// HasConfirmedRecord reports that the witness has lost nothing since Record was written.
+func (s *Snapshot) HasConfirmedRecord() bool {
+	return s.Record.Term > 0 && (s.Record.Incarnation == s.Incarnation || s.IsConfirmedByOperator)
 }
 
 // Matches reports that a swap which expects expected takes effect on s.
@@ -69,6 +79,9 @@ type Witness interface {
 	// PublishCheckpoints stores the checkpoints of both nodes at once. It skips one that names no disk, or that is
 	// below the stored one of its disk. A call that takes effect after it has failed undoes no other.
 	PublishCheckpoints(checkpoints [2]Checkpoint) error
+	// PublishPosition returns nil once the witness durably holds position or a higher one, and record was confirmed
+	// then. It returns ErrRecordChanged if record was not. After any other error the call may still take effect.
+	PublishPosition(record Record, position LogPosition) error
 }
 
 // witnessView is what the calls to the witness have shown.
@@ -134,7 +147,7 @@ func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
 
 // isRecordConfirmed reports that the witness has lost nothing since its record was written.
 func (v *witnessView) isRecordConfirmed() bool {
-	return v.Record.Term > 0 && (v.Record.Incarnation == v.Incarnation || faultpoint.IsActive("trust-restored-witness"))
+	return v.HasConfirmedRecord() || v.Record.Term > 0 && faultpoint.IsActive("trust-restored-witness")
 }
 
 // ObserveWitness reports the result of ReadWitness or SwapRecord.

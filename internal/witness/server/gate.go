@@ -27,7 +27,10 @@ var (
 	errNoIncarnation = status.Error(codes.Unavailable, "no quorum of the witness members holds the incarnation ID")
 )
 
-var responseHeader = metadata.Pairs(witness.ResponseHeader, "1")
+var (
+	responseHeader      = metadata.Pairs(witness.ResponseHeader, "1")
+	publishPositionName = witness.PublishPositionMethod.GetFullName()
+)
 
 // gate runs before etcd's own authorization. It holds all requests until that is
 // enabled, refuses revoked keys, limits pairs to the key-value service and their quota, and registers a pair at its first request.
@@ -39,6 +42,7 @@ type gate struct {
 	incarnation *incarnation
 	revoked     *pki.RevocationList
 	quota       quota
+	publisher   publisher
 	// peerAddresses lists the members in the configuration. No other member could ever start.
 	peerAddresses []string
 
@@ -50,7 +54,8 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 	if err := g.admitRequest(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
-	if pair, isPair := pki.ParsePairCommonName(getCertificate(ctx).Subject.CommonName); isPair {
+	pair, isPair := pki.ParsePairCommonName(getCertificate(ctx).Subject.CommonName)
+	if isPair && info.FullMethod != publishPositionName {
 		if err := g.quota.admitRequest(pair, request, time.Now()); err != nil {
 			return nil, err
 		}
@@ -118,7 +123,7 @@ func (g *gate) admitRequest(ctx context.Context, method string) error {
 		return nil
 	}
 	pair, isPair := pki.ParsePairCommonName(commonName)
-	if !isPair || !strings.HasPrefix(method, "/etcdserverpb.KV/") {
+	if !isPair || !strings.HasPrefix(method, "/etcdserverpb.KV/") && method != publishPositionName {
 		return errDenied
 	}
 	if _, isRegistered := g.registeredPairs.Load(pair); isRegistered {

@@ -236,7 +236,11 @@ func (n *incarnation) replaceID(ctx context.Context, kv clientv3.KV, oldID strin
 	case len(inputs)+1 < n.quorum || !n.memory.adopt(id, own.Generation) || countHolders(n.callOthers(adoptPath, inputs, hasEveryHolder), id)+1 < n.quorum:
 		return fmt.Errorf("fewer than %d members took a new incarnation ID", n.quorum)
 	}
-	if _, err := kv.Put(ctx, witness.IncarnationKey, id); err != nil {
+	writes := []clientv3.Op{clientv3.OpPut(witness.IncarnationKey, id)}
+	if oldID != "" {
+		writes = append(writes, clientv3.OpPut(witness.EndedIncarnationPrefix+oldID, ""))
+	}
+	if _, err := kv.Txn(ctx).Then(writes...).Commit(); err != nil {
 		return err
 	}
 	if len(n.others) == 0 {

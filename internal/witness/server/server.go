@@ -129,6 +129,7 @@ func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, 
 			}
 		}
 	}
+	requestGate.publisher = publisher{server: etcd.Server, region: requestGate.incarnation.region}
 	requestGate.register = newRegistrar(ctx, authStore, client)
 	requestGate.incarnation.resume(ctx, etcd.Server, client)
 	maintainIncarnation := requestGate.incarnation.start(etcd.Server, client)
@@ -223,6 +224,11 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 	result.EnableGRPCGateway = false
 	result.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(requestGate.interceptUnary), grpc.ChainStreamInterceptor(requestGate.interceptStream),
+	}
+	result.ServiceRegister = func(server *grpc.Server) {
+		server.RegisterService(&grpc.ServiceDesc{ServiceName: witness.ServiceName, Methods: []grpc.MethodDesc{
+			witness.PublishPositionMethod.Bind(requestGate.publisher.publishPosition),
+		}}, nil)
 	}
 	result.MaxRequestBytes = 128 << 10 // The longest list of volumes has under 90 KiB.
 

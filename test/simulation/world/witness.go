@@ -65,10 +65,17 @@ func (t *Witness) Restore(backup membership.Snapshot) {
 	t.incarnationCount++
 	t.snapshot = backup
 	t.snapshot.Incarnation = fmt.Sprintf("incarnation-%d", t.incarnationCount)
+	t.snapshot.IsConfirmedByOperator = false
 	t.world.Tracef("witness: restarts with %+v", t.snapshot)
 	if isLoss && t.OnDataLoss != nil {
 		t.OnDataLoss()
 	}
+}
+
+// Confirm is `twindisk fleet confirm-witness`. The caller must know that the witness has lost nothing.
+func (t *Witness) Confirm() {
+	t.world.Tracef("witness: an operator confirms it")
+	t.snapshot.IsConfirmedByOperator = t.snapshot.Record.Term > 0
 }
 
 // Wipe empties the witness.
@@ -154,6 +161,7 @@ func (c witnessClient) Swap(expected membership.Snapshot, record membership.Reco
 		}
 		w.Tracef("witness: %s swaps to %+v and %+v", node, record, lease)
 		w.AddToHash(record.Term<<1 | uint64(record.Primary))
+		current.IsConfirmedByOperator = current.IsConfirmedByOperator && record == current.Record
 		current.Record, current.Lease = record, lease
 		if t.OnSwap != nil && record != expected.Record {
 			t.OnSwap(node, expected.Record, record)
@@ -173,4 +181,18 @@ func (c witnessClient) PublishCheckpoints(checkpoints [2]membership.Checkpoint) 
 		}
 	})
 	return err
+}
+
+func (c witnessClient) PublishPosition(record membership.Record, position membership.LogPosition) error {
+	w, refusal := c.process.world, membership.ErrRecordChanged
+	_, err := c.call(func() {
+		current := &w.Witness.snapshot
+		if w.AddToHash(position.Batch); current.Record != record || !current.HasConfirmedRecord() {
+			return
+		}
+		if refusal = nil; current.PublishedPosition.IsBelow(position) {
+			current.PublishedPosition = position
+		}
+	})
+	return cmp.Or(err, refusal)
 }
