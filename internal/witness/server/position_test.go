@@ -18,9 +18,12 @@ import (
 
 // excludePeer writes a confirmed record of term that lists node a alone.
 func (w *testWitness) excludePeer(client *witness.Client, term uint64) membership.Record {
-	current := w.read(client)
-	next := membership.Record{Term: term, Degraded: true, Disks: firstRecord.Disks, Incarnation: current.Incarnation}
-	require.Equal(w, next, w.swap(client, current.Record, next).Record)
+	next := membership.Record{Term: term, Degraded: true, Disks: firstRecord.Disks, Incarnation: w.read(client).Incarnation}
+	w.retryUntilSuccess(func() error {
+		_, err := client.Swap(w.read(client), next, membership.Lease{})
+		return err
+	})
+	require.Equal(w, next, w.read(client).Record)
 	return next
 }
 

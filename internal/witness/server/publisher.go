@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"math"
+	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -12,22 +15,117 @@ import (
 	"twindisk/internal/witness"
 )
 
-// publisher stores the log positions of sole nodes, each in a Raft entry of its own.
+// maxBatchSize is how many publications one Raft entry may hold. Each has under 700 bytes, and an entry may have 128 KiB.
+const maxBatchSize = 128
+
+// publisher stores the log positions of sole nodes. It has one Raft entry in flight, which holds the publications that
+// have arrived during the previous one. So a swap waits for at most one entry of each member, however many pairs publish.
 type publisher struct {
 	server *etcdserver.EtcdServer
 	region *resumptionRegion
+	queue  chan *publication
+	// slots maps a pair to a channel that is full while the pair has a publication in queue or in flight.
+	slots sync.Map
 }
 
+// publication has its result once done is closed.
+type publication struct {
+	transaction *pb.TxnRequest
+	slot, done  chan struct{}
+	isStored    bool
+	err         error
+}
+
+// publishPosition handles witness.PublishPositionMethod.
 func (p *publisher) publishPosition(ctx context.Context, request witness.PositionRequest) (witness.PositionResponse, error) {
-	pair, isPair := pki.ParsePairCommonName(getCertificate(ctx).Subject.CommonName)
-	if !isPair {
-		return witness.PositionResponse{}, errDenied
+	var response witness.PositionResponse
+	user := getCertificate(ctx).Subject.CommonName
+	pair, isPair := pki.ParsePairCommonName(user)
+	// etcd cannot check this itself, because an entry has one user.
+	caller, prefix := &auth.AuthInfo{Username: user, Revision: math.MaxUint64}, witness.FormatStatePrefix(pair)
+	if !isPair || p.server.AuthStore().IsPutPermitted(caller, []byte(prefix)) != nil {
+		return response, errDenied
 	}
 	transaction, err := request.BuildTransaction(pair)
 	if err != nil {
-		return witness.PositionResponse{}, status.Error(codes.InvalidArgument, err.Error())
+		return response, status.Error(codes.InvalidArgument, err.Error())
 	}
-	response, err := v3rpc.NewKVServer(p.server).Txn(ctx, transaction)
-	p.region.raiseRevision(response.GetHeader().GetRevision())
-	return witness.PositionResponse{IsStored: response.GetSucceeded()}, err
+	slot, _ := p.slots.LoadOrStore(pair, make(chan struct{}, 1))
+	entry := &publication{transaction: transaction, slot: slot.(chan struct{}), done: make(chan struct{})}
+	select {
+	case entry.slot <- struct{}{}:
+	case <-ctx.Done():
+		return response, status.FromContextError(ctx.Err()).Err()
+	}
+	select {
+	case p.queue <- entry:
+	case <-ctx.Done():
+		<-entry.slot
+		return response, status.FromContextError(ctx.Err()).Err()
+	}
+	<-entry.done
+	if entry.err != nil {
+		return response, status.Error(codes.Unavailable, entry.err.Error())
+	}
+	return witness.PositionResponse{IsStored: entry.isStored}, nil
+}
+
+// start precedes the first request. The publisher stops when ctx ends.
+func (p *publisher) start(ctx context.Context, server *etcdserver.EtcdServer, region *resumptionRegion) {
+	p.server, p.region, p.queue = server, region, make(chan *publication)
+	go p.run(ctx)
+}
+
+func (p *publisher) run(ctx context.Context) {
+	rootContext := p.server.AuthStore().WithRoot(ctx)
+	for batch := p.receiveBatch(ctx); batch != nil; batch = p.receiveBatch(ctx) {
+		response, err := p.commitBatch(rootContext, batch)
+		if err != nil {
+			rootContext = p.server.AuthStore().WithRoot(ctx) // Its token may have expired.
+		}
+		p.region.raiseRevision(response.GetHeader().GetRevision())
+		for index, entry := range batch {
+			entry.isStored, entry.err = err == nil && response.Responses[index].GetResponseTxn().GetSucceeded(), err
+			<-entry.slot
+			close(entry.done)
+		}
+	}
+}
+
+// receiveBatch waits for one publication, and adds those that wait. It returns nil once ctx has ended.
+func (p *publisher) receiveBatch(ctx context.Context) (batch []*publication) {
+	select {
+	case entry := <-p.queue:
+		batch = append(batch, entry)
+	case <-ctx.Done():
+		return nil
+	}
+	for len(batch) < maxBatchSize {
+		select {
+		case entry := <-p.queue:
+			batch = append(batch, entry)
+		default:
+			return batch
+		}
+	}
+	return batch
+}
+
+// commitBatch fails at a change of the leader, which drops a proposal without an answer.
+func (p *publisher) commitBatch(ctx context.Context, batch []*publication) (*pb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, witness.SlowCallTimeout)
+	defer cancel()
+	leaderChanged := p.server.LeaderChangedNotify()
+	go func() {
+		select {
+		case <-leaderChanged:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	request := &pb.TxnRequest{}
+	for _, entry := range batch {
+		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: entry.transaction}})
+	}
+	return p.server.Txn(ctx, request)
 }

@@ -129,7 +129,9 @@ func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, 
 			}
 		}
 	}
-	requestGate.publisher = publisher{server: etcd.Server, region: requestGate.incarnation.region}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	requestGate.publisher.start(ctx, etcd.Server, requestGate.incarnation.region)
 	requestGate.register = newRegistrar(ctx, authStore, client)
 	requestGate.incarnation.resume(ctx, etcd.Server, client)
 	maintainIncarnation := requestGate.incarnation.start(etcd.Server, client)
