@@ -11,16 +11,19 @@ func TestMembership(t *testing.T) {
 		consistentNodes    = property{"listed_nodes_are_consistent", "PROPERTY=4"}
 	)
 	const (
-		nodeFaults  = "CRASH REBOOT CACHES SWITCHOVER"
-		witnessLoss = "WITNESS_RESTORE WITNESS_WIPE"
-		soleClone   = "CLONE STAY_DEGRADED"
-		wipedClone  = "CLONE ONE_WITNESS_WIPE"
+		nodeFaults   = "CRASH REBOOT CACHES SWITCHOVER"
+		witnessLoss  = "WITNESS_RESTORE WITNESS_WIPE"
+		soleClone    = "CLONE STAY_DEGRADED"
+		wipedClone   = "CLONE ONE_WITNESS_WIPE"
+		soleRestore  = "SOLE_RESTORE DISK_RESTORE STAY_DEGRADED WITNESS_WIPE WITNESS_RESTART"
+		confirmation = "WITNESS_RESTART CONFIRM_WITNESS"
 	)
 	membership := model{
 		directory: "membership",
 		configurations: []string{
 			nodeFaults + " WITNESS_RESTART WITNESS_WIPE PROGRESS", witnessLoss + " SWITCHOVER PROGRESS", "DISK_RESTORE", "CLONE",
 			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone, "WITHDRAWAL CRASH SWITCHOVER WITNESS_RESTART PROGRESS", "WITHDRAWAL REBOOT CACHES",
+			soleRestore, confirmation + " HOST_CHANGE REBOOT CACHES PROGRESS",
 		},
 		largeConfigurations: []string{
 			nodeFaults + " WITNESS_RESTART PROGRESS " + witnessLoss,
@@ -36,6 +39,12 @@ func TestMembership(t *testing.T) {
 			wipedClone + " SWITCHOVER PROPERTY=1",
 			"CLONE ONE_WITNESS_RESTORE PROPERTY=1",
 			wipedClone + " IN_SYNC_WRITES",
+			confirmation + " CLONE CRASH CLEAN_STOP",
+			confirmation + " DISK_RESTORE " + nodeFaults,
+			confirmation + " HOST_CHANGE WITHDRAWAL REBOOT CACHES SWITCHOVER " + witnessLoss,
+			confirmation + " EXPOSED_RESTORE ONE_WITNESS_WIPE",
+			confirmation + " HOST_CHANGE WITNESS_WIPE PROGRESS " + nodeFaults,
+			"HOST_CHANGE CLONE",
 		},
 		switches: map[string]counterexample{
 			"NO_READ_LEASE_WAIT":                   {"", oneWriter},
@@ -74,6 +83,9 @@ func TestMembership(t *testing.T) {
 			"NO_READMITTED_AUTHORITY":              {"RESYNC_STEPS", consistentNodes},
 			"STRICT_UNPUBLISHED_CHECKPOINT":        {"DISK_RESTORE STAY_DEGRADED", acknowledgedWrites},
 			"NO_UNEXPIRED_LEASE":                   {wipedClone, oneWriter},
+			"NO_TRUE_CONFIRMATION":                 {confirmation + " WITNESS_RESTORE", acknowledgedWrites},
+			"NO_WAIT_FOR_LOST_RECORD":              {soleRestore, acknowledgedWrites},
+			"NO_WRITE_BACK_MARK":                   {soleRestore, acknowledgedWrites},
 			"NO_REQUIRED_TERM":                     {wipedClone, oneWriter},
 			"NO_TERM_STEP":                         {wipedClone + " IN_SYNC_WRITES", acknowledgedWrites},
 			"STRICT_COPY_AND_WITNESS_LOSS":         {"DISK_RESTORE WITNESS_WIPE", acknowledgedWrites},

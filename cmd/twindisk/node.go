@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -36,5 +37,9 @@ func checkNodeFiles(settings *config.Node) error {
 	if _, _, err := pki.NewReplicationConfigs(settings.TLS, settings.Pair, settings.Node); err != nil {
 		return err
 	}
-	return errors.Join(hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings))
+	_, err := pki.NewClientConfig(settings.Witness.TLS)
+	if err != nil {
+		err = fmt.Errorf("witness.tls: %w", err)
+	}
+	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings))
 }

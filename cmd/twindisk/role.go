@@ -67,6 +67,20 @@ func newRejoinCommand() *cobra.Command {
 		"discard-local-writes", rejoinWarning, localNode.DiscardLocalWrites)
 }
 
+func newConfirmPairCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use:   "confirm-pair",
+		Short: "State that this primary is no copy and no backup, when its status asks for that",
+		Long: "State that this primary holds the pair's latest writes, and that no other copy of the pair runs.\n" +
+			"If that is wrong, the pair serves old data, or two pairs accept writes.",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		if err := node.ConfirmPair(cmd.Context()); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]bool{"is_confirmed": true}, "The pair is confirmed, and serves within about 10 s.")
+	})
+}
+
 // newDestructiveCommand runs action only with the flag guardFlag and after a confirmation.
 func newDestructiveCommand(cmd *cobra.Command, guardFlag, warning string, action func(localNode, context.Context) error) *cobra.Command {
 	var isAccepted, isConfirmed bool

@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newVMsCommand(),
 		newPromoteCommand(),
 		newRejoinCommand(),
+		newConfirmPairCommand(),
 		newNodeCommand(),
 		newFDStoreCommand(),
 		newHookServiceCommand(),

@@ -31,7 +31,7 @@ const (
 const removedValue = "removed"
 
 // recordVersion is the version of a stored record, and valueVersion that of every other value.
-const recordVersion, valueVersion = 2, 1
+const recordVersion, valueVersion = 3, 1
 
 // formatPairPrefix ends with a slash, so that the prefix of pair1 excludes pair10.
 func formatPairPrefix(pair string) string { return fleetPrefix + pair + "/" }
@@ -84,15 +84,17 @@ func decodeVersion[T any](version int, key string, encoded []byte) (T, error) {
 	return stored.Value, nil
 }
 
-// decodeRecord also migrates a record of version 1.
+// decodeRecord also migrates a record of version 1, and one of version 2, which lacks Hosts.
 func decodeRecord(key string, encoded []byte) (membership.Record, error) {
 	record, err := decodeVersion[membership.Record](recordVersion, key, encoded)
 	if err != nil {
-		old, oldErr := decodeVersion[membership.Format1Record](1, key, encoded)
-		if oldErr != nil {
+		if second, secondErr := decodeVersion[membership.Record](2, key, encoded); secondErr == nil {
+			record = second
+		} else if first, firstErr := decodeVersion[membership.Format1Record](1, key, encoded); firstErr == nil {
+			record = first.Migrate()
+		} else {
 			return record, err
 		}
-		record = old.Migrate()
 	}
 	if record.Term == 0 {
 		return record, fmt.Errorf("witness key %q holds a record without a term", key)

@@ -74,7 +74,7 @@ func (m Method[Request, Response]) Bind(handle func(context.Context, Request) (R
 	info := &grpc.UnaryServerInfo{FullMethod: m.GetFullName()}
 	return grpc.MethodDesc{
 		MethodName: string(m),
-		Handler: func(_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // gRPC defines the order.
+		Handler: func(_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
 			var input wrapperspb.BytesValue
 			if err := decode(&input); err != nil {
 				return nil, err

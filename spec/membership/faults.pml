@@ -65,6 +65,9 @@ inline restore_disk() {
 #endif
 
 inline restart_witness() {
+#ifdef CONFIRM_WITNESS
+  has_only_restarted = has_only_restarted || is_witness_confirmed;
+#endif
   is_witness_confirmed = 0;
   discard_swap();
   renumber_terms()
@@ -73,7 +76,7 @@ inline restart_witness() {
 /* The peer, the run directory or the files' identity exposes the rollback, or the disk is a new one. */
 inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 1 }
 
-#if defined(EXPOSED_RESTORE) || defined(IN_SYNC_WRITES)
+#if defined(EXPOSED_RESTORE) || defined(IN_SYNC_WRITES) || defined(SOLE_RESTORE)
 #define note_witness_loss skip
 #elif defined(CLONE) && !defined(STRICT_COPY_AND_WITNESS_LOSS)
 /* No property reads is_current from then on, so resetting it saves states. */
@@ -84,9 +87,15 @@ inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 
 #endif
 
 bit has_reset_witness;
-inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
+inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness(); has_only_restarted = 0 }
 inline back_up_witness() { copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
-inline restore_witness() { note_witness_loss; copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
+inline restore_witness() {
+  note_witness_loss; copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness();
+#ifndef NO_TRUE_CONFIRMATION
+  has_only_restarted = 0;
+#endif
+  skip
+}
 
 proctype Operator() provided (!is_excused && !is_healing) {
 end:
@@ -94,6 +103,9 @@ end:
   :: false /* A configuration may enable none of the others. */
 #ifdef WITNESS_RESTART
   :: d_step { restart_witness() }
+#endif
+#ifdef CONFIRM_WITNESS
+  :: d_step { has_only_restarted -> has_only_restarted = 0; is_witness_confirmed = 1 }
 #endif
 #ifdef ONE_WITNESS_RESTORE
   :: d_step { copy_status != NO_COPY && !term[WITNESS_BACKUP] && !has_reset_witness -> back_up_witness() }

@@ -72,6 +72,24 @@ byte healing_swap_count;
 #define rules_out_copy (!is_lease_in_doubt(self))
 #endif
 
+/* Machine.describeDoubt. Every other configuration has an operator who confirms the pair at any moment. */
+#if defined(SOLE_RESTORE) && !defined(NO_WAIT_FOR_LOST_RECORD)
+#define awaits_operator (is_degraded(self) && (!has_witness_record(self) || is_record_written_back) && !machine[self].has_lease)
+#else
+#define awaits_operator false
+#endif
+#if defined(SOLE_RESTORE) && !defined(NO_WRITE_BACK_MARK)
+#define marks_write_back true
+#else
+#define marks_write_back false
+#endif
+/* Record.Hosts differs from the connected nodes. */
+#ifdef HOST_CHANGE
+#define has_new_hosts (!is_healing && !is_degraded(self) && !machine[self].pending)
+#else
+#define has_new_hosts false
+#endif
+
 #if defined(EXPOSED_RESTORE) || defined(DISK_RESTORE)
 #define can_lose_state true
 #else
@@ -148,8 +166,9 @@ end:
        term[PROPOSED + self] = maximum(term[self], term[PROPOSED + self]) + 1; renumber_terms();
        machine[self].pending = 0; machine[self].is_unsent = 0 }
 #endif
-  /* A swap that is no longer justified becomes a no-op, whose term keeps earlier attempts from landing. */
-  :: d_step { can_send && has_read_witness && is_confirmed(self) && machine[self].pending ->
+  /* A swap that is no longer justified becomes a no-op, whose term keeps earlier attempts from landing.
+   * The read that shows a confirmed record ends OUTRANKING. */
+  :: d_step { can_send && has_read_witness && is_confirmed(self) && machine[self].pending && machine[self].pending != OUTRANKING ->
        next_record = record[self];
        if
        :: machine[self].pending == EXCLUSION && can_exclude -> next_record = sole_record
@@ -170,13 +189,14 @@ end:
        !machine[self].defect && is_lease_free -> next_record = sole_record; send_swap(self) }
 
   /* Confirmation of a record in a new incarnation, or with new instances. */
-  :: d_step { can_confirm && is_connected(self) && (!is_confirmed(self) || !machine[self].is_mirroring) &&
+  :: d_step { can_confirm && is_connected(self) && (!is_confirmed(self) || !machine[self].is_mirroring || has_new_hosts) && !awaits_operator &&
        (!is_degraded(self) || !machine[self].defect && (is_sole(self) || is_lease_free)) ->
        next_record = (is_degraded(self) -> sole_record : pair_record); send_swap(self) }
   :: d_step { can_confirm && !is_confirmed(self) && can_confirm_alone && rules_out_copy && !machine[self].defect ->
        next_record = (is_degraded(self) -> sole_record : record[self]); send_swap(self) }
   /* Meanwhile the lost record is written back, unconfirmed. A late write of it is a restore of the witness. */
-  :: d_step { !is_witness_confirmed && !term[SWAP] && machine[self].has_held_lease && term[WITNESS] < term[self] -> copy_record(WITNESS, self); renumber_terms() }
+  :: d_step { !is_witness_confirmed && !term[SWAP] && machine[self].has_held_lease && term[WITNESS] < term[self] ->
+       copy_record(WITNESS, self); is_record_written_back = marks_write_back; renumber_terms() }
 
 #ifdef CRASH
   :: d_step { !is_healing -> crash(self) }
@@ -192,7 +212,10 @@ end:
   do
   :: d_step { term[SWAP] ->
        copy_record(WITNESS, SWAP); checkpoint[WITNESS] = checkpoint[SWAP];
-       is_witness_confirmed = 1; is_lease_released = is_swap_release;
+       is_witness_confirmed = 1; is_lease_released = is_swap_release; is_record_written_back = 0; has_only_restarted = 0;
+#ifdef SOLE_RESTORE
+       has_published = has_published || checkpoint[WITNESS];
+#endif
        if :: swap_sender != NONE -> machine[swap_sender].has_lease = 1 :: else fi;
        check_acquisition();
        healing_swap_count = healing_swap_count + is_healing;

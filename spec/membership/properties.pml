@@ -5,7 +5,7 @@
 inline check_acquisition() {
 #ifndef STRICT_UNPUBLISHED_CHECKPOINT
   is_excused = is_excused || copy_status >= COPY_STARTED && is_degraded(WITNESS) && get_primary(WITNESS) == 0 &&
-    (get_instance(WITNESS, 0) & ~EARLIER_BOOT) == copy_machine && !machine[copy_machine].is_current && is_copy_of_sole_node && !checkpoint[WITNESS];
+    (get_instance(WITNESS, 0) & ~EARLIER_BOOT) == copy_machine && !machine[copy_machine].is_current && is_copy_of_sole_node && !checkpoint[WITNESS] && !has_published;
 #endif
   skip
 }

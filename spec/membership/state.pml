@@ -28,6 +28,9 @@ byte record[6];
 
 bit is_witness_confirmed = 1; /* the record was written in the witness's current incarnation */
 bit is_lease_released;
+bit is_record_written_back; /* only with SOLE_RESTORE: the record has no lease, since the witness had lost it */
+bit has_only_restarted;     /* only with CONFIRM_WITNESS, and history: the witness has lost nothing since it wrote the record */
+bit has_published;          /* only with SOLE_RESTORE, and history: the witness has held a checkpoint above the backup's */
 
 /* A checkpoint number of node 0 is only compared with the backup's, so a bit
  * represents it: 0 is the backup's or lower. The indices are those of record. */

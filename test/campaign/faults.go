@@ -181,6 +181,7 @@ var pairFaults = map[string]func(p *pair){
 		stale := p.drawNode()
 		p.checkImagesAfterStop(func() { p.stopDaemons(syscall.SIGKILL, stale) }, stale)
 		startStaleNode(p, stale, func() { p.restartWitness(p.restorePaths) })
+		p.confirmLostRecord(p.nodes[stale.config.Node.Peer()])
 	},
 	"start-stale-node": func(p *pair) {
 		stale := p.drawNode()

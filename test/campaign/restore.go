@@ -167,3 +167,8 @@ func (p *pair) accessWitnessData(access func(paths ...string)) {
 		return nil
 	})
 }
+
+// confirmLostRecord runs `twindisk confirm-pair`, which a sole node needs once its record is lost and its lease has expired.
+func (p *pair) confirmLostRecord(sole *node) {
+	p.waitUntil("the sole node accepts confirm-pair", sole.admin.ConfirmPair)
+}

@@ -89,7 +89,11 @@ func checkArchive(t *testing.T, archivePath string) {
 	require.Equal(t, admin.Primary, p.GetStatus(nodeA).Role)
 	require.ElementsMatch(t, reports, listReports(p, nodeA))
 
-	require.NoError(t, cluster.Up(t.Context(), cluster.Options{Directory: p.Directory, Executable: pairtest.GetExecutable()}))
+	p.StartWitness()
+	p.StartNodes(nodeB)
+	if filepath.Base(archivePath) != "format-1.tar.gz" { // The empty witness lacks the degraded record, which had a lease.
+		p.WaitUntil("node a accepts confirm-pair", func() bool { return p.GetService(nodeA).ConfirmPair(t.Context()) == nil })
+	}
 	require.Equal(t, nodeA, p.AwaitInSync())
 	resync := p.GetStatus(nodeA).Resync
 	// The resync also repairs damagedBlock if node a has served alone for long enough to find it.

@@ -140,6 +140,8 @@ func TestWitnessIsRestoredToBeforeAnExclusion(t *testing.T) {
 			if setCut(false, p.witnessProxies[nodeA], p.peerProxies[nodeA], p.peerProxies[nodeB]); isSurvivorKilled {
 				p.StartNodes(nodeA)
 			}
+			requireWait(t, p.Pair, nodeA, "twindisk confirm-pair") // The lease has expired during the refusal.
+			p.RunCommand(nodeA, 0, "confirm-pair")
 			p.RequireContent(p.AwaitInSync(), "vm00", 0, expected)
 			p.RequireIdentical("vm00")
 		})

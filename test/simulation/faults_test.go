@@ -19,7 +19,7 @@ type injector struct {
 	witnessBackup membership.Snapshot
 }
 
-// endFaults ends every fault, and waits until the pair is in sync without an operator.
+// endFaults ends every fault, and waits until the pair is in sync. An operator acts only if the witness has lost data.
 func (f *injector) endFaults() {
 	f.heal(nodeA)
 	f.restart(nodeA)
@@ -29,6 +29,7 @@ func (f *injector) endFaults() {
 	f.waitUntil(recoveryTimeout, "recovered", func() bool {
 		f.restart(nodeA)
 		f.restart(nodeB)
+		f.confirmLostRecord()
 		return f.isInSync() && f.nodes[nodeA].commandCount+f.nodes[nodeB].commandCount == 0
 	})
 	f.noteRecovery()

@@ -53,7 +53,9 @@ func TestOracleAllowsUnnoticedReplayOverRepeatedContent(t *testing.T) {
 		r.cutPower(r.primary)
 		r.restoreMetadata(r.primary, saved)
 		r.Witness.Wipe()
-		r.startBothNodes()
+		r.start(nodeA)
+		r.start(nodeB)
+		r.waitUntil(recoveryTimeout, "in sync", func() bool { r.confirmLostRecord(); return r.isInSync() })
 		r.waitUntil(recoveryTimeout, "replayed", func() bool { return b.holdsWrite(payload, r.oracle.getCopy(r.primary, b)) })
 	})
 }

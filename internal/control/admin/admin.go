@@ -254,4 +254,6 @@ type Service interface {
 	ForcePromote(ctx context.Context) error
 	// DiscardLocalWrites lets a node rejoin, as a resync target, after its peer's forced promotion.
 	DiscardLocalWrites(ctx context.Context) error
+	// ConfirmPair lets a primary continue that waits because it may be a copy or a backup.
+	ConfirmPair(ctx context.Context) error
 }

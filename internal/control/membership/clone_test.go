@@ -12,6 +12,7 @@ func (f *fixture) confirmThroughPeer(primary *testNode) {
 	f.now += 2 * PeerLeaseDuration
 	_, err := f.connect(primary, f.b)
 	require.NoError(f, err)
+	primary.confirmPair()
 	for deadline := f.now + 2*WitnessLeaseDuration; f.witness.Record.Incarnation != f.witness.Incarnation; f.run(tickInterval, primary) {
 		require.Less(f, f.now, deadline)
 		f.exchangeHeartbeats(primary, f.b)
@@ -99,6 +100,7 @@ func TestCloneWithLostTermsDoesNotDisplacePair(t *testing.T) {
 	f.restoreWitness(Snapshot{})
 	f.now += WitnessLeaseDuration
 	f.resync(f.a, f.b)
+	f.a.confirmPair()
 	f.run(2*WitnessLeaseDuration, f.a, f.b)
 	require.True(t, f.a.IsInSync())
 	f.requireNeverServes(clone)

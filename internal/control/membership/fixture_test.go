@@ -21,6 +21,8 @@ type fixture struct {
 	now     time.Duration
 	// bootTimes holds the Config.BootTime of the next process of each node.
 	bootTimes [2]time.Duration
+	// hosts holds where the next process of each node runs.
+	hosts [2]Host
 	// lastID makes instances and incarnations unique.
 	lastID uint64
 }
@@ -34,6 +36,7 @@ type testNode struct {
 // newFixture returns a connected pair that is in sync, with node a as the primary.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, now: time.Minute, bootTimes: [2]time.Duration{1000 * time.Hour, 2000 * time.Hour}}
+	f.hosts = [2]Host{{HardwareID: "server-a", Address: "a"}, {HardwareID: "server-b", Address: "b"}}
 	f.restoreWitness(Snapshot{})
 	f.a, f.b = f.start(block.NodeA, State{Disk: "disk-a"}, VolatileState{}), f.start(block.NodeB, State{Disk: "disk-b"}, VolatileState{})
 	_, err := f.connect(f.a, f.b)
@@ -58,7 +61,8 @@ func newDegradedFixture(t *testing.T) *fixture {
 func (f *fixture) start(id block.NodeID, state State, volatile VolatileState) *testNode {
 	f.lastID++
 	config := Config{
-		Self: id, NewInstance: Instance(f.lastID), BootID: "boot", PeerAddress: id.Peer().String(), BootTime: f.bootTimes[id],
+		Self: id, NewInstance: Instance(f.lastID), BootID: "boot", BootTime: f.bootTimes[id],
+		PeerAddress: f.hosts[id.Peer()].Address, HardwareID: f.hosts[id].HardwareID,
 		PeerTimeout: time.Second / 2, TakeoverTimeout: 3 * time.Second, CatchUpTimeout: 10 * time.Second,
 	}
 	f.now += tickInterval

@@ -156,6 +156,7 @@ func TestNewIncarnationGrantsNothingBesideLeaseHolder(t *testing.T) {
 			require.Equal(t, Diverged, f.a.GetReplicaState())
 			require.False(t, clone.getPermission().Serve) // The witness has lost its latest renewal.
 			f.resync(clone, f.b)
+			clone.confirmPair()
 			f.run(time.Second, clone, f.b)
 			require.True(t, clone.getPermission().Serve)
 		})
@@ -261,6 +262,7 @@ func TestSoleNodeResyncsNewDiskAfterWitnessLoss(t *testing.T) {
 	f.now += 2 * PeerLeaseDuration
 	_, err := f.connect(f.a, f.b)
 	require.NoError(t, err)
+	f.a.confirmPair()
 	f.run(WitnessLeaseDuration+2*time.Second, f.a, f.b)
 	f.resync(f.a, f.b)
 	f.run(3*time.Second, f.a, f.b)

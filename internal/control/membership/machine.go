@@ -25,8 +25,8 @@ type Config struct {
 	NewInstance Instance
 	// BootID serves only the migration of a format 1 State.
 	BootID string
-	// PeerAddress is where this process dials its peer.
-	PeerAddress string
+	// PeerAddress is where this process dials its peer. HardwareID is that of Host.
+	PeerAddress, HardwareID string
 	// BootTime is the wall time since the Unix epoch at which the clock of the Machine showed 0.
 	BootTime time.Duration
 	// LoadDuration is how long the process has run before New, which is no part of an outage.
@@ -77,6 +77,8 @@ type Machine struct {
 	proposal           proposal
 	renewal            renewal
 	promotion          promotionView
+	// acceptedTerm is the term of the record that an operator has confirmed with ConfirmPair, or 0.
+	acceptedTerm uint64
 	// steppedAt is the time of the latest call of Next.
 	steppedAt time.Duration
 	// history is ahead of that in state, which changes only when it must be stored.
@@ -317,8 +319,5 @@ func (m *Machine) IsForcedPeerIntact() bool {
 // A swap that was never sent is withdrawn, or that process could not connect without the witness.
 func (m *Machine) Stop() {
 	m.volatile.IsStopped, m.exclusion, m.state.History = true, notExcluding, m.history
-	if !m.hasPeerMoved() {
-		m.state.PeerAddress = ""
-	}
 	m.WithdrawUnsentSwap()
 }

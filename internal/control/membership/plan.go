@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -20,8 +19,9 @@ type Hello struct {
 	IsServing bool `json:"is_serving"`
 	// History is ahead of that in State.
 	History History `json:"history"`
-	// HasPeerMoved means that the node has rebooted without a clean stop, and now dials its peer at another address.
-	HasPeerMoved bool `json:"has_peer_moved,omitzero"`
+	// PeerAddress and HardwareID are those of the Config.
+	PeerAddress string `json:"peer_address"`
+	HardwareID  string `json:"hardware_id"`
 	// IsExcluding means that the node is about to send an exclusion.
 	IsExcluding bool `json:"is_excluding"`
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
@@ -60,12 +60,9 @@ func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
-		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(), HasPeerMoved: m.hasPeerMoved(),
+		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(),
+		PeerAddress: m.config.PeerAddress, HardwareID: m.config.HardwareID,
 	}
-}
-
-func (m *Machine) hasPeerMoved() bool {
-	return !m.isInstanceListed() && m.state.PeerAddress != "" && m.state.PeerAddress != m.config.PeerAddress
 }
 
 // checkHellos returns why the nodes, which have the same term, may not connect, or else whether they await a new term.
@@ -73,11 +70,6 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 	record := hellos[block.NodeA].State.Record
 	if record != hellos[block.NodeB].State.Record {
 		return false, fmt.Errorf("the nodes hold different records for term %d: run `twindisk promote --force` on the one to keep", record.Term)
-	}
-	// A pair that is in sync needs no witness, so nothing else would stop its copies. A degraded one has the lease.
-	if hellos[block.NodeA].HasPeerMoved && hellos[block.NodeB].HasPeerMoved && !record.Degraded && !faultpoint.IsActive("moved-pair-connects") {
-		return false, errors.New("both nodes have booted with another peer_address without a clean stop, so they may be copies of a running pair: " +
-			"stop them, restore the address of one, or run `twindisk promote --force` on one with the other stopped")
 	}
 	for _, hello := range hellos {
 		state, peer := hello.State, hellos[hello.Node.Peer()]
@@ -92,7 +84,8 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
 		case hello.MustReadWitness && !peer.State.provesPeerExcluded():
 			return false, fmt.Errorf("node %s has new or restored metadata, and must learn from the witness whether it has served alone: "+
-				"if the witness has restarted too, restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
+				"run `twindisk fleet confirm-witness` if the witness has only restarted, "+
+				"or else restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
 		case hasConflictingSwap:
 			awaitsNewTerm = true // A restored witness could still show the swap's record.
 		case hello.IsListed() && hello.Instance != record.Instances[hello.Node]:

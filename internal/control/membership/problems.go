@@ -15,7 +15,9 @@ var ErrNoRecord = errors.New("this node has no record of the pair, and cannot be
 
 // ListProblems names what prevents a failover now, or this node from serving, and the way out.
 func (m *Machine) ListProblems(now time.Duration) (problems []string) {
-	for _, problem := range []string{m.describeOtherServer(now), m.describeWitness(now), m.describeSession(), m.describeReplica(now)} {
+	for _, problem := range []string{
+		m.describeOtherServer(now), m.describeDoubt(now), m.describeWitness(now), m.describeSession(), m.describeReplica(now),
+	} {
 		if problem != "" {
 			problems = append(problems, problem)
 		}
@@ -44,7 +46,8 @@ func (m *Machine) describeWitness(now time.Duration) string {
 	case m.mayOtherServe(now):
 		return "the witness has restarted or lost data, and the record is confirmed once the nodes connect"
 	}
-	return "the witness has restarted or lost data, so its record may be old: connect the peer, which confirms it, or run `twindisk promote --force` if the peer is lost"
+	return "the witness has restarted or lost data, so its record may be old: connect the peer, which confirms it, " +
+		"or run `twindisk fleet confirm-witness` if the witness has only restarted, or else `twindisk promote --force`"
 }
 
 func (m *Machine) describeSession() string {

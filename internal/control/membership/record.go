@@ -22,6 +22,8 @@ type Record struct {
 	// Disks and Instances identify each node as it was when it was last in sync.
 	Disks     [2]string   `json:"disks"`
 	Instances [2]Instance `json:"instances"`
+	// Hosts is where the nodes last ran in sync. It is zero in a record of an earlier release.
+	Hosts [2]Host `json:"hosts,omitzero"`
 	// PromotionTerm is the term in which Primary last became primary.
 	PromotionTerm uint64 `json:"promotion_term"`
 	// ForcedTerm is the term of the latest forced promotion, or 0.

@@ -64,9 +64,6 @@ func (m *Machine) Next(now time.Duration) Action {
 	m.steppedAt = now
 	m.DetectPause(now)
 	m.recordService(now)
-	if m.isInstanceListed() && !m.volatile.IsStopped {
-		m.state.PeerAddress = m.config.PeerAddress
-	}
 	m.watchPromotion(now)
 	if m.exclusion == awaitingPeerLease && m.HasPeerLeaseExpired(now) {
 		m.exclusion = syncing
@@ -105,7 +102,7 @@ func (m *Machine) chooseAction(now time.Duration) Action {
 	case m.needsRenewal(now):
 		return m.renewLease(now)
 	case m.needsRecordRestored() && isUsable && age < decisionPollInterval:
-		return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: m.state.Record, Lease: view.Lease}
+		return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: m.state.Record}
 	case m.IsInSync() && !m.IsPrimary() && view.isReachable && m.IsConfirmed():
 		interval = secondaryPollInterval
 	}
@@ -201,7 +198,7 @@ func (m *Machine) applyPending(next *Record) {
 	case pending == Rejoin && m.needsRejoin():
 		peer := &m.session.peerHello
 		next.Degraded, next.Disks[peer.Node], next.Instances[peer.Node] = false, peer.State.Disk, peer.Instance
-		next.IsForced, next.ForcedCheckpoint = false, 0
+		next.IsForced, next.ForcedCheckpoint, next.Hosts = false, 0, m.getHosts(peer)
 	case pending == Handover && !m.proposal.isSent:
 		next.Primary, next.PromotionTerm = self.Peer(), next.Term
 	}
@@ -217,7 +214,9 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 		return m.witness.Record.Term == 0 && m.peer.blankHello != nil && m.config.Self == block.NodeA
 	case !m.IsPrimary() || m.witness.Incarnation == "" || m.isWitnessRecordForeign() || m.mustAwaitLeaseExpiry(now) || m.mustDelayPromotion():
 		return false
-	case m.awaitsNewTerm() && m.hasPeerLease(now):
+	case m.describeDoubt(now) != "":
+		return false
+	case (m.awaitsNewTerm() || m.hasOutdatedHosts()) && m.hasPeerLease(now):
 		return true
 	case m.IsConfirmed():
 		// A rebooted node that is listed alone acquires the lease.
@@ -229,7 +228,7 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 }
 
 // needsRecordRestored reports that the witness has lost a degraded record, which this node may not confirm yet. Written
-// back with its old incarnation it permits nothing, but it stops an instance that this one has replaced from confirming its own.
+// back with its old incarnation and no lease it permits nothing, but it stops an instance that this one has replaced from confirming its own.
 func (m *Machine) needsRecordRestored() bool {
 	own, view := &m.state.Record, &m.witness
 	return m.volatile.HasHeldLease && view.Record.Term < own.Term && own.Incarnation != view.Incarnation && !view.isRecordConfirmed() &&
@@ -240,14 +239,14 @@ func (m *Machine) applyConfirmation(next *Record) {
 	self := m.config.Self
 	if m.state.Record.Term == 0 {
 		peer := m.peer.blankHello
-		next.PairID, next.PromotionTerm = m.state.Disk, next.Term
+		next.PairID, next.PromotionTerm, next.Hosts = m.state.Disk, next.Term, m.getHosts(peer)
 		next.Disks, next.Instances[peer.Node] = [2]string{m.state.Disk, peer.State.Disk}, peer.Instance
 	}
 	if next.lists(self, m.state.Disk) {
 		next.Instances[self] = m.volatile.Instance
 	}
 	if m.session != nil && m.isPeerListed() {
-		next.Instances[self.Peer()] = m.session.peerHello.Instance
+		next.Instances[self.Peer()], next.Hosts = m.session.peerHello.Instance, m.getHosts(&m.session.peerHello)
 	}
 }
 

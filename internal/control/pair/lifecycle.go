@@ -125,7 +125,7 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 	config := membership.Config{
 		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files, HasVolumes: p.catalog.HasStoredVolumes(),
 		PeerAddress: options.PeerAddress, BootTime: time.Duration(options.WallClock().UnixNano()) - p.Now(), LoadDuration: p.Now() - startedAt,
-		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
+		HardwareID: options.HardwareID, PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}
 	volatile := p.volatileRegion.Load(p.stored.Membership.Disk)
 	volatile.LastPeer, volatile.PeerCheckpoint = p.peerRegion.Load()

@@ -243,6 +243,18 @@ func (p *Pair) DiscardLocalWrites(t *task.Task) error {
 	return p.awaitStored(t)
 }
 
+// ConfirmPair implements admin.Service.ConfirmPair.
+func (p *Pair) ConfirmPair() error {
+	if p.isStarting() {
+		return errStarting
+	}
+	if err := p.machine.ConfirmPair(p.Now()); err != nil {
+		return err
+	}
+	p.logger.Warn("an operator has confirmed the pair")
+	return nil
+}
+
 // DisconnectPeer ends the control connection and its links because of reason. The nodes then connect again.
 func (p *Pair) DisconnectPeer(reason error) {
 	if s := p.session; s != nil {

@@ -60,6 +60,8 @@ type Options struct {
 	GroupLogLoop *eventloop.Loop
 	// PeerAddress is where Network dials.
 	PeerAddress string
+	// HardwareID identifies the server, or is empty.
+	HardwareID string
 	// LaneCount replaces replication.LaneCount unless it is 0. Both nodes need the same.
 	LaneCount int
 	Files     store.FileSystem

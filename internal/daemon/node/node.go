@@ -213,7 +213,8 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	options = pair.Options{
-		PairName: settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
+		HardwareID: readHardwareID(),
+		PairName:   settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
 		HasQuorumHook: len(settings.OnQuorum) > 0,
 		RequiresPeer:  settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),

@@ -155,3 +155,7 @@ func (s *service) ForcePromote(ctx context.Context) error {
 func (s *service) DiscardLocalWrites(ctx context.Context) error {
 	return s.runCommand(ctx, nil, func(t *task.Task, _ admin.Operation) error { return s.pair.DiscardLocalWrites(t) })
 }
+
+func (s *service) ConfirmPair(ctx context.Context) error {
+	return s.runCommand(ctx, nil, func(*task.Task, admin.Operation) error { return s.pair.ConfirmPair() })
+}

@@ -150,6 +150,11 @@ func (c *Client) DiscardLocalWrites(ctx context.Context) error {
 	return c.call(ctx, methodDiscardLocalWrites, empty{}, nil, &empty{})
 }
 
+// ConfirmPair implements admin.Service.
+func (c *Client) ConfirmPair(ctx context.Context) error {
+	return c.call(ctx, methodConfirmPair, empty{}, nil, &empty{})
+}
+
 func (c *Client) call(ctx context.Context, method string, argument any, progress progressFunc, result any) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

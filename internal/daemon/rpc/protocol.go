@@ -34,6 +34,7 @@ const (
 	methodSwitchover         = "switchover"
 	methodForcePromote       = "force-promote"
 	methodDiscardLocalWrites = "discard-local-writes"
+	methodConfirmPair        = "confirm-pair"
 
 	// maxRequestBytes bounds a request's body, and separately its header.
 	maxRequestBytes = 64 << 10

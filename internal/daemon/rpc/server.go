@@ -115,6 +115,7 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 		methodSwitchover:         service.Switchover,
 		methodForcePromote:       service.ForcePromote,
 		methodDiscardLocalWrites: service.DiscardLocalWrites,
+		methodConfirmPair:        service.ConfirmPair,
 	} {
 		addMethod(r, method, func(ctx context.Context, _ empty, _ progressFunc) (empty, error) {
 			return empty{}, action(ctx)

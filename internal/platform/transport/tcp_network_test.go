@@ -197,7 +197,7 @@ func BenchmarkStream(b *testing.B) {
 
 // ErrRefused would tell a node that its peer has stopped, but a peer with another version may be serving.
 func TestEarlierProtocolVersionIsRejectedInBothDirections(t *testing.T) {
-	const expected = "the peer has wire protocol version 1 and this node has version 4"
+	const expected = "the peer has wire protocol version 1 and this node has version 5"
 	config := newTLSConfig(t)
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", config)
 	require.NoError(t, err)
@@ -225,5 +225,5 @@ func TestEarlierProtocolVersionIsRejectedInBothDirections(t *testing.T) {
 	require.NoError(t, err)
 	reply, err := io.ReadAll(connection)
 	require.NoError(t, err)
-	require.Equal(t, append([]byte{0, 0, 0, 4}, make([]byte, 17)...), reply, "the earlier node can name both versions")
+	require.Equal(t, append([]byte{0, 0, 0, 5}, make([]byte, 17)...), reply, "the earlier node can name both versions")
 }

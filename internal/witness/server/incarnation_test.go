@@ -141,7 +141,7 @@ func TestIncarnationThatNoMemberHoldsIsNeverServed(t *testing.T) {
 	}
 }
 
-func TestRecordOfFormat1IsMigratedAndReplaced(t *testing.T) {
+func TestRecordsOfEarlierVersionsAreMigratedAndReplaced(t *testing.T) {
 	w := startWitness(t, 1)
 	client := w.dial(w.createPair("pair1"), "pair1")
 	w.putAsOperator("/twindisk/pairs/pair1/state/record",
@@ -150,9 +150,15 @@ func TestRecordOfFormat1IsMigratedAndReplaced(t *testing.T) {
 	require.Equal(t, expected, w.read(client).Record)
 	require.Equal(t, firstRecord, w.swap(client, expected, firstRecord).Record)
 
-	w.putAsOperator("/twindisk/pairs/pair1/state/record", `{"version":3,"value":{"term":8}}`)
+	w.putAsOperator("/twindisk/pairs/pair1/state/record",
+		`{"version":2,"value":{"pair_id":"id","term":7,"primary":"b","degraded":true,"disks":["x","y"],"instances":[1,2],"promotion_term":6,"incarnation":"i"}}`)
+	expected.Instances, expected.Incarnation = [2]membership.Instance{1, 2}, "i"
+	require.Equal(t, expected, w.read(client).Record)
+	require.Equal(t, firstRecord, w.swap(client, expected, firstRecord).Record)
+
+	w.putAsOperator("/twindisk/pairs/pair1/state/record", `{"version":4,"value":{"term":8}}`)
 	require.EventuallyWithT(t, func(t *assert.CollectT) { // A read may time out.
 		_, err := client.Read()
-		assert.ErrorContains(t, err, "format version is 3")
+		assert.ErrorContains(t, err, "format version is 4")
 	}, testTimeout, 50*time.Millisecond)
 }

@@ -42,6 +42,8 @@ type Witness struct {
 	OnWrite func(sentAt time.Duration, previous, next membership.Snapshot)
 	// OnDataLoss, if set, follows a restore or a wipe that changes the content.
 	OnDataLoss func()
+	// HasLostData is set by such a restore or wipe, until a node has confirmed a record.
+	HasLostData bool
 
 	world            *World
 	snapshot         membership.Snapshot
@@ -67,6 +69,7 @@ func (t *Witness) Restore(backup membership.Snapshot) {
 	t.snapshot.Incarnation = fmt.Sprintf("incarnation-%d", t.incarnationCount)
 	t.snapshot.IsConfirmedByOperator = false
 	t.world.Tracef("witness: restarts with %+v", t.snapshot)
+	t.HasLostData = t.HasLostData || isLoss
 	if isLoss && t.OnDataLoss != nil {
 		t.OnDataLoss()
 	}
@@ -162,6 +165,7 @@ func (c witnessClient) Swap(expected membership.Snapshot, record membership.Reco
 		w.Tracef("witness: %s swaps to %+v and %+v", node, record, lease)
 		w.AddToHash(record.Term<<1 | uint64(record.Primary))
 		current.IsConfirmedByOperator = current.IsConfirmedByOperator && record == current.Record
+		t.HasLostData = t.HasLostData && record.Incarnation != current.Incarnation
 		current.Record, current.Lease = record, lease
 		if t.OnSwap != nil && record != expected.Record {
 			t.OnSwap(node, expected.Record, record)

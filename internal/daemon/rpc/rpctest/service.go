@@ -145,6 +145,11 @@ func (s *Service) ForcePromote(ctx context.Context) error {
 	return s.recordCall(ctx, "ForcePromote", nil, nil)
 }
 
+// ConfirmPair implements admin.Service.
+func (s *Service) ConfirmPair(ctx context.Context) error {
+	return s.recordCall(ctx, "ConfirmPair", nil, nil)
+}
+
 // DiscardLocalWrites implements admin.Service.
 func (s *Service) DiscardLocalWrites(ctx context.Context) error {
 	return s.recordCall(ctx, "DiscardLocalWrites", nil, nil)
