@@ -69,17 +69,22 @@ func newVolumeAdoptCommand() *cobra.Command {
 
 func newVolumeAcceptImageCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
-		Use: "accept-image PATH", Short: "Let this node overwrite an image that it has refused", Args: cobra.ExactArgs(1),
-		Long: "Let this node overwrite the file or block device at PATH with its volume's content.\nThe node need not be running.",
+		Use: "accept-image PATH...", Short: "Let this node use and overwrite images that it has refused", Args: cobra.MinimumNArgs(1),
+		Long: "Let this node use the file or block device at each PATH for its volume, and overwrite what differs.\nThe node need not be running.",
 	}, addAudit("accept-image", func(cmd *cobra.Command, node localNode, arguments []string) error {
-		path, err := filepath.Abs(arguments[0])
-		if err == nil {
-			err = catalog.AcceptImage(node.config.MetadataDirectory(), path)
+		for _, argument := range arguments {
+			path, err := filepath.Abs(argument)
+			if err == nil {
+				err = catalog.AcceptImage(node.config.MetadataDirectory(), path)
+			}
+			if err == nil {
+				err = printResult(cmd, map[string]string{"path": path}, "This node may overwrite %s when it next starts or connects.", path)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
-		return printResult(cmd, map[string]string{"path": path}, "This node may overwrite %s when it next starts or connects.", path)
+		return nil
 	}))
 }
 

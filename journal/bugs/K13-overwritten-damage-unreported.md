@@ -1,6 +1,6 @@
 # K13: damage that a write replaces is never reported
 
-**Suspected by** the model that wrote [verify](../design/verify.md). **State:** open.
+**Suspected by** the model that wrote [verify](../design/verify.md). **State:** see the last paragraph.
 
 **How it shows.** One copy of a block is damaged, and a guest overwrites the block before a read or a scan reaches it. No data is lost, but promise 7 covers every divergence, and the failing disk stays unnoticed.
 
@@ -10,3 +10,5 @@
 
 **Why no stored evidence helps.** A write over a damaged block and the same write over an intact one leave identical images, tables and logs, and only the first needs a report.
 The difference exists only in the old content, so each node would have to read and check every block before it overwrites it. That adds a read to each write, and still misses damage between the two. It was not tried.
+
+**An assumption:** a divergence is reported if it lasts until a read or a scan. The copies are equal again, and nothing is lost. Test: `TestDamageThatWriteReplacesLeavesEqualCopiesAndNoReport`.

@@ -1,6 +1,6 @@
 # K17: the image check starts again at each restart
 
-**Suspected by** the model that designed [unchecked images](../design/unchecked-images.md). **State:** fixed for a clean restart. The full read of a device is open.
+**Suspected by** the model that designed [unchecked images](../design/unchecked-images.md). **State:** see the last paragraph.
 
 **How it shows.** A clean restart during the image check discards its progress, so a node that restarts often stays unchecked. A device without an identity, or a blank replacement, is also read in full before the node serves, which takes hours at full size.
 
@@ -15,3 +15,5 @@
 A first version waited for a fraction of a small volume, and never saw it: `done_bytes` stayed 0 until that check ended.
 
 **Expected failure.** `K17-blank-replacement-is-read-in-full.py` gives the secondary a slow blank image, and the resync has not begun after 25 s. With its own image, as slow, it has.
+
+**Closed in part, and otherwise intended** by [the rule of identity](../design/image-identity.md). A device without an identity is refused at creation, and is never read to recognize it. A blank replacement is still read in full while the peer serves, unless `accept-image` names it, as the runbook now does. Tests: `TestDeviceWithoutIdentityIsRecognizedOnlyWhileItStaysAttached`, `TestReadOfLargeBlankDeviceShowsProgressAndLetsPeerTakeOver`.

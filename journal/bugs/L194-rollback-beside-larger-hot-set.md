@@ -1,6 +1,6 @@
 # L194: the probe misses a rollback beside a guest that rewrites 4 MiB
 
-**Found by** a model that tested the fixes of the replay and the probe. **State:** this history is fixed, but a sample can still miss a rollback.
+**Found by** a model that tested the fixes of the replay and the probe. **State:** see the last paragraph.
 
 **How it shows.** A guest rewrites a ring of 1,024 blocks, and the secondary's image is rolled back by 15 s under its daemon. After a clean restart, or after 140 s,
 `status --check` exits with 0, and a failover gives EIO for 1,000 flushed blocks.
@@ -22,3 +22,5 @@ That would fail `status --check` for a whole image check. `IN_MODIFY` and the ch
 **What remains.** A rollback is missed if the undone blocks lie among many times as many others, all of which are rewritten before the next probe. Verify or a read then finds it.
 
 **Tests.** `TestSamplesOutlastRewritesOfOtherBlocks`. The expected failure is `L194-rollback-beside-larger-hot-set.py`.
+
+**Reclassified,** and the probe is deleted with [the other samples](../design/image-identity.md). No read returns the old content, the peer keeps the data, and verify repairs it within one cycle. Until then a failover fails the reads of those blocks, as for any damage that no scan has reached. Tests: `TestRollbackUnderRunningNodeIsRepairedWithinOneCycle`, `TestRollbackThatNoScanHasReachedFailsReadsAfterFailover`.

@@ -1,6 +1,6 @@
 # L56: clone passes sample
 
-**Found by** a model that tested the manual's limits. **State:** fixed, apart from a guest's writes after a reboot, on a device or without a clean stop.
+**Found by** a model that tested the manual's limits. **State:** see the last paragraph.
 
 **How it showed.** A clone of an image, with data of its own outside a 4 MiB sample, was taken for the image and overwritten.
 
@@ -18,3 +18,5 @@ A file whose change time differs from that of the node's clean stop is read in f
 **Tests.** `TestCloneThatIsAttachedWithoutRebootIsReadInFull`, `TestCloneThatChangedSinceCleanStopIsReadInFull`.
 
 **Expected failure.** `L56-clone-passes-sample.py` kills b and reboots it with such a clone, and a guest then writes its 320 MiB. Without the reboot, nothing is lost.
+
+**The remainder is an assumption** of [the rule of identity](../design/image-identity.md): after a reboot, a disk with the recorded identity is the image. That now includes a file that has changed since a clean stop, and repairs no longer wait for room to keep a clone's data. Within one boot a clone is refused, whatever it holds. Tests: `TestCloneThatIsAttachedWithoutRebootIsRefused`, `TestDiskWithRecordedIdentityNeedsNoOperatorAfterReboot`.

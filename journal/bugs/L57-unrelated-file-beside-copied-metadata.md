@@ -23,3 +23,5 @@ A backup whose blocks have all been rewritten since, but for a few, has the same
 **Expected failure.** `L57-related-file-beside-restored-metadata.py`.
 
 **Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`, `TestLargeUnrelatedFileBesideRepairedLogIsRefused`.
+
+**Closed** by [the rule of identity](../design/image-identity.md). Another inode is not the image, whatever it holds. Test: `TestOtherFileAtDefaultPathIsRefusedWhateverTheMetadata`.

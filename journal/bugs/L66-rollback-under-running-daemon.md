@@ -16,3 +16,5 @@ so the node also notes 8 writes every 10 s, and reads those with the next probe.
 **Later changes.** [L170](L170-rollback-beside-hot-blocks.md) replaced the sampling, and [S110](S110-probe-delays-restart.md) and [S111](S111-probe-stalls-guests.md) the schedule. [L194](L194-rollback-beside-larger-hot-set.md) widened the sample, which can still miss a rollback.
 
 **Test.** `TestRollbackUnderRunningNodeIsNoticed`, with an idle pair, later writes and a clean restart.
+
+**The probe is deleted,** so this history has the outcome of [L194](L194-rollback-beside-larger-hot-set.md) again: `status --check` passes until a read or verify meets a changed block.

@@ -27,3 +27,5 @@ One more field in the catalog.
 
 **What remains.** On a block device, or a file system without fine change times, a write only to blocks that the first pass has never read is taken for the adopted content.
 No stored evidence separates it from a write before the command. A write to a device's block after its copy is damage, as after the adoption.
+
+**The remainder is an assumption:** only twindisk writes to the images. A device is open with `O_EXCL` and QEMU's locks from the start of its adoption, as it was before, so only a writer that ignores both gets through. Test: `TestDeviceIsOpenedExclusively`.

@@ -20,3 +20,5 @@ The tests are in `test/volumes/overlap_test.go`, with loop devices. Partitions a
 Device-mapper and MD devices are not resolved, so two hand-made mappings of the same sectors still count as different images. Neither is a link at `volumes/NAME.img` checked as a new volume's image.
 
 A named image at the default path of a volume with another name was suspected too, but that did not reproduce: in one trial the rejoin waited, and `status` said that the path is in use.
+
+**Closed** by [the rule of identity](../design/image-identity.md). A node that was away overwrites no named image that holds data, a link is refused, and two device-mapper tables on one device count as overlapping. Tests: `TestNodeThatWasAwayOverwritesNamedDeviceOnlyAfterAcceptance`, `TestOverlapsOfPartitionsAndStackedDevices`. The latter uses a mock of sysfs: no real device-mapper device was tried.

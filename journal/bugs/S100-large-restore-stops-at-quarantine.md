@@ -20,3 +20,5 @@ That state equals the one of L55, in which the metadata and the witness were res
 **Tests.** `TestRestoredImageIsRepairedDespiteFullQuarantine`, `TestWritesUnderRestoredMetadataStayUntilAccepted`, `TestCloneThatPassesSampleWaitsForQuarantine`.
 
 **Expected failure.** `S100-large-restore-waits-for-quarantine.py` restores 320 MiB while both daemons are down, and reboots that node. Without the reboot, the image is repaired.
+
+**Still open.** The wait was disabled on trial, and [L55](L55-repair-with-full-quarantine.md) then lost 65 MiB of flushed writes. See [image identity](../design/image-identity.md#the-wait-for-the-quarantine-stays).

@@ -134,6 +134,8 @@ func TestSurvivorsImageIsReplacedByThatOfItsPeer(t *testing.T) {
 	path := p.GetImagePath(nodeA, "vm00")
 	require.NoError(t, os.Remove(path))
 	runProgram(t, "cp", p.GetImagePath(nodeB, "vm00"), path)
+	p.RequireRefusal(nodeA, "twindisk volume accept-image "+path, "node")
+	p.RunCommand(nodeA, 0, "volume", "accept-image", path)
 	p.StartNodes(pairtest.Nodes...)
 	require.Len(t, p.requireBlocks(100, 50), 50)
 }

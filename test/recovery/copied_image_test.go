@@ -16,6 +16,11 @@ import (
 
 // A crashed survivor starts on a copy of its image, and replays its payloads into that. The original then returns without them.
 
+func (p *filledPair) exchangeAndAccept(imagePath, otherPath string) {
+	exchangeFiles(p.t, imagePath, otherPath)
+	p.RunCommand(nodeA, 0, "volume", "accept-image", imagePath)
+}
+
 // replayIntoCopy returns the path at which it has left the copy. Node a is stopped, and has its original image again.
 func replayIntoCopy(p *filledPair, imagePath string, signal syscall.Signal) (copyPath string) {
 	p.degrade()
@@ -25,7 +30,7 @@ func replayIntoCopy(p *filledPair, imagePath string, signal syscall.Signal) (cop
 	copyPath = p.GetPath(nodeA, "copy")
 	p.WriteImage(imagePath, pendingIndex*block.Size, generateBlocks("vm00", pendingIndex, pendingCount, "cold"))
 	require.NoError(p.t, os.WriteFile(copyPath, readFile(p.t, imagePath), 0o600))
-	exchangeFiles(p.t, imagePath, copyPath)
+	p.exchangeAndAccept(imagePath, copyPath)
 	p.restartOnHealthyDisk()
 	if signal == syscall.SIGKILL {
 		p.WaitUntil("the copy has every write", func() bool { return bytes.Equal(p.expected, p.ReadImage(imagePath, 0, len(p.expected))) })
@@ -47,6 +52,7 @@ func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := startPairWithPayloads(t)
 			copyPath := replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"), test.signal)
+			p.RunCommand(nodeA, 0, "volume", "accept-image", p.GetImagePath(nodeA, "vm00"))
 			if test.hasPeer {
 				p.StartNodes(nodeA)
 			} else {
@@ -55,7 +61,7 @@ func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 			if test.signal == syscall.SIGKILL {
 				// The copy returns after a crash on the original.
 				p.StopNodes(test.signal, nodeA)
-				exchangeFiles(t, p.GetImagePath(nodeA, "vm00"), copyPath)
+				p.exchangeAndAccept(p.GetImagePath(nodeA, "vm00"), copyPath)
 				p.restartOnHealthyDisk()
 			}
 			p.StartNodes(nodeB)
@@ -68,7 +74,7 @@ func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 	}
 }
 
-// A named image that lacks a write is no proven copy, so the survivor does not use it at all.
+// The survivor has recorded the copy, so it no longer uses the original.
 func TestSurvivorRefusesNamedOriginalAfterReplayIntoCopy(t *testing.T) {
 	t.Parallel()
 	p := &filledPair{Pair: startPayloadCluster(t, 0), t: t}

@@ -160,6 +160,7 @@ func TestPendingPayloadSurvivesUnmountedVolumesDirectory(t *testing.T) {
 			openVolumes(p)
 			openVolumes(p)
 			exchangeFiles(t, mounted, unmounted)
+			p.RunCommand(nodeA, 0, "volume", "accept-image", p.GetImagePath(nodeA, "vm00")) // The node has recorded its substitute.
 			p.StartNodes(pairtest.Nodes...)
 			require.Empty(t, p.requireBlocks(0, 0))
 		})

@@ -204,7 +204,9 @@ func (h *blockHistory) newWrite(op block.Op, blockCount int64) *block.Request {
 func (h *blockHistory) holdWrite(ids []block.NodeID) {
 	h.awaitAttachment()
 	for _, id := range ids {
-		h.Hosts[id].Disk.HoldWrites(getImagePath(h.block.volume))
+		if h.isRunning(id) { // Otherwise the next process would hang.
+			h.Hosts[id].Disk.HoldWrites(getImagePath(h.block.volume))
+		}
 	}
 	h.submitRequest(h.newWrite(block.OpWrite, largeAreaBlocks), func() {})
 	h.RunFor(commitTime)

@@ -240,10 +240,16 @@ func TestUnreadableSuperblockBesideStaleMirrorNeedsNoOperator(t *testing.T) {
 
 func TestStatusNamesEveryRefusedImageAtOnce(t *testing.T) {
 	forEachSeed(t, 4, func(s *simulation) {
-		s.Hosts[nodeA].Disk.HasSeparateImages, s.Hosts[nodeB].Disk.HasSeparateImages = true, true
 		r := startCheckedRun(s, volumeNames...)
 		r.cutPower(r.secondary)
 		r.wipeStore(r.secondary, false)
+		for _, volume := range volumeNames {
+			r.replaceImage(r.secondary, volume, func(disk *world.Disk, path string) {
+				snapshot := disk.TakeSnapshot()
+				disk.RemoveFile(path)
+				disk.RestoreFile(snapshot, path)
+			})
+		}
 		r.start(r.secondary)
 		r.RunFor(3 * time.Second)
 		r.requireProblems(r.secondary, "accept-image "+getImagePath(volumeNames[0]), "accept-image "+getImagePath(volumeNames[1]))

@@ -76,6 +76,7 @@ func TestEmptyDiskRejoins(t *testing.T) {
 		disk.Wipe()
 		leftover := []byte("left by an earlier use")
 		disk.SetBlock(getImagePath("cold"), 1, leftover)
+		c.acceptImage(faultyNode, getImagePath("cold"))
 		c.pause(faultyNode.Peer())
 		c.start(faultyNode)
 		c.requireRefusal(faultyNode, "empty or partly resynced", "start the peer")

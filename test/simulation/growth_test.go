@@ -9,7 +9,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/control/catalog"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/platform/store"
 )
@@ -32,13 +31,6 @@ func (c *scenario) createVolumeOnUsedImages() {
 	}
 }
 
-// acceptGrownImage lets a growth erase the data in the image of id.
-func (c *scenario) acceptGrownImage(id block.NodeID) {
-	info, err := c.Hosts[id].Disk.Stat(grownPath)
-	requireNoError(err)
-	c.Hosts[id].Disk.TruncateFile(catalog.GetAcceptancePath(strings.TrimSuffix(metadataDirectory, "/"), info), 0)
-}
-
 func growVolume(t *task.Task, p *pair.Pair) error {
 	return p.ResizeVolume(t, grownVolume, grownBlockCount*block.Size, admin.Operation{})
 }
@@ -46,8 +38,8 @@ func growVolume(t *task.Task, p *pair.Pair) error {
 func TestOutageDuringGrowthReportsNothing(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createVolumeOnUsedImages()
-		c.acceptGrownImage(c.primary)
-		c.acceptGrownImage(c.secondary)
+		c.acceptImage(c.primary, grownPath)
+		c.acceptImage(c.secondary, grownPath)
 		isZeroing := false
 		for _, host := range c.Hosts {
 			host.Disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
@@ -83,11 +75,11 @@ func TestDegradedGrowthKeepsNoEarlierContent(t *testing.T) {
 		c.createVolumeOnUsedImages()
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 2*time.Second)
-		c.acceptGrownImage(c.primary)
+		c.acceptImage(c.primary, grownPath)
 		requireNoError(c.runCommand(c.primary, growVolume))
 		c.start(c.secondary)
 		c.RunFor(time.Second)
-		c.acceptGrownImage(c.secondary) // A start with this marker would take the whole image for a replaced one.
+		c.acceptImage(c.secondary, grownPath) // A start with this marker would take the whole image for a replaced one.
 		c.awaitInSync()
 		c.requireIdentical(grownVolume, 0, 1)
 		require(c.Hosts[c.secondary].Disk.GetCurrentBlock(grownPath, grownBlockCount-1)[0] == 0, "the secondary has kept its earlier content")

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -289,7 +288,7 @@ func (s *simulation) runCommand(id block.NodeID, body func(t *task.Task, p *pair
 func (s *simulation) stop(id block.NodeID) {
 	if n := s.nodes[id]; s.isUp(id) {
 		n.isStopping = true
-		n.run(func(t *task.Task) error { return errors.Join(n.pair.StopProbe(t), n.pair.Stop(t)) }, func(err error) {
+		n.run(n.pair.Stop, func(err error) {
 			n.hasStoppedCleanly = err == nil
 			s.After(0, n.exit)
 		})

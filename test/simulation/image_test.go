@@ -219,7 +219,7 @@ func TestOneDamagedBlockDoesNotStopSoleNode(t *testing.T) {
 		c.awaitSoleServer(faultyNode, 10*time.Second)
 		c.endFaults()
 		c.requireReadable(namedVolume, lastArea*block.Size, block.Size)
-		// The probe may meet the damaged block before the peer is back. Any other report of this cause is a false alarm.
+		// A scan may meet the damaged block before the peer is back. Any other report of this cause is a false alarm.
 		c.reports = slices.DeleteFunc(c.reports, func(report divergence.Report) bool {
 			return report.Cause == divergence.NoGoodCopy && report.Volume == namedVolume && report.FirstBlock == lastArea && report.BlockCount == 1
 		})

@@ -49,6 +49,7 @@ func startCreation(s *simulation, spec admin.VolumeSpec) *creation {
 			c.Hosts[c.primary].Disk.SetBlock(c.path, index, adoptedContent)
 			c.Hosts[c.secondary].Disk.SetBlock(c.path, index, foreignContent)
 		}
+		c.acceptImage(c.secondary, c.path) // It may miss the command.
 	}
 	return c
 }

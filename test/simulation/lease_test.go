@@ -63,7 +63,6 @@ func TestSoleNodeStopsCleanlyAsItsLeaseExpires(t *testing.T) {
 		c.Witness.SetReachable(survivor, false)
 		expiry := c.Witness.GetSnapshot().Lease.RenewedAt + membership.WitnessLeaseDuration*9/10
 		c.RunFor(expiry - c.Hosts[survivor].Now() - 50*time.Millisecond)
-		// The stop first probes the images, which must end before the lease does.
 		c.Hosts[survivor].Disk.Faults.WriteDelay = 150 * time.Millisecond
 		a, lateWrite := c.nodes[survivor].attachments[volumeNames[0]], &block.Request{Op: block.OpWrite, Offset: areaOffsets[1], Length: block.Size}
 		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })

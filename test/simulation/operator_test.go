@@ -100,6 +100,13 @@ func (r *checkedRun) acceptRefusedImages(id block.NodeID) {
 	}
 }
 
+// acceptImage runs `volume accept-image`.
+func (s *simulation) acceptImage(id block.NodeID, path string) {
+	info, err := s.Hosts[id].Disk.Stat(path)
+	requireNoError(err)
+	s.Hosts[id].Disk.TruncateFile(catalog.GetAcceptancePath(strings.TrimSuffix(metadataDirectory, "/"), info), 0)
+}
+
 // removeMetadata follows the advice of a node that cannot read its metadata.
 func (r *checkedRun) removeMetadata(id block.NodeID) {
 	for _, path := range r.listMetadataPaths(id) {

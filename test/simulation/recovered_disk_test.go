@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/store"
 )
 
-// The disk hangs during a probe's read of one block, fails it, and recovers. That block is the only good copy.
+// The disk hangs during a scan's read of one block, fails it, and recovers. That block is the only good copy.
 func TestBlockIsReadAgainAfterOneSlowFailure(t *testing.T) {
 	for name, isPrimary := range map[string]bool{"primary": true, "secondary": false} {
 		t.Run(name, func(t *testing.T) {
@@ -30,13 +32,19 @@ func TestBlockIsReadAgainAfterOneSlowFailure(t *testing.T) {
 					disk.Faults.ReadErrorRate, disk.Faults.PathSuffix = 1, coldPath
 					return 4 * time.Second
 				}
-				require(c.RunUntil(2*time.Minute, func() bool { return isReading }), "no probe has read the block")
+				n := c.nodes[c.primary]
+				n.run(func(t *task.Task) error {
+					scope := admin.Scope{Volume: coldVolume, Offset: faultyBlock * block.Size, Length: block.Size}
+					_, err := n.pair.RunVerify(t, scope, admin.Operation{})
+					return err
+				}, func(error) {})
+				require(c.RunUntil(2*time.Minute, func() bool { return isReading }), "no scan has read the block")
 				c.RunFor(4100 * time.Millisecond)
 				disk.Faults.ReadErrorRate = 0
 
 				c.Hosts[id.Peer()].Disk.DamageBlock(coldPath, faultyBlock)
 				requireBlockReport(c.runVerify().Divergences, faultyBlock, divergence.ChecksumMismatch, id.Peer(), true)
-				c.requireRecovery(divergence.ChecksumMismatch)
+				c.requireRecovery(divergence.ChecksumMismatch, divergence.ReadError)
 			})
 		})
 	}

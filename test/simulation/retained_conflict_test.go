@@ -66,10 +66,12 @@ func TestReturningImageGetsPayloadThatWasFlushedToSubstitute(t *testing.T) {
 		disk.TruncateFile(originalPath, 0)
 		disk.ExchangeFiles(coldPath, originalPath)
 		c.tearFirstBlock(content)
+		c.acceptImage(c.primary, coldPath)
 		c.startUnfinishedResync()
 		c.flushDuringResync(content)
 		c.cutPower(c.primary)
 		disk.ExchangeFiles(coldPath, originalPath)
+		c.acceptImage(c.primary, coldPath)
 		c.Hosts[c.secondary].Disk.GetExtraDelay = nil
 		c.start(c.primary)
 		c.awaitInSync()

@@ -20,13 +20,14 @@ func (c *scenario) rewriteHotBlocks(duration time.Duration) {
 	}
 }
 
-func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
-	const lostCount, laterIndex = 40, 1000
+// Only a read or the continuous verify can find such a rollback.
+func TestRollbackUnderRunningNodeIsRepairedWithinOneCycle(t *testing.T) {
+	const lostCount, laterIndex, verifyPeriod = 40, 1000, 80 * time.Second
 	restartAndCheck := func(c *scenario, id block.NodeID) {
 		c.stopAndWait(id)
 		c.start(id)
 		c.awaitInSync()
-		c.awaitCheckedImages(id)
+		c.RunFor(verifyPeriod)
 	}
 	for name, proceed := range map[string]func(c *scenario, id block.NodeID){
 		"idle": func(c *scenario, _ block.NodeID) { c.RunFor(90 * time.Second) },
@@ -46,7 +47,7 @@ func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, 4, func(s *simulation) {
-				s.configure = func(options *pair.Options) { options.VerifyPeriod = 10000 * time.Hour }
+				s.configure = func(options *pair.Options) { options.VerifyPeriod = verifyPeriod }
 				c := startScenario(s)
 				c.createSpreadVolume()
 				id, path := drawElement(s, bothNodes), getImagePath(spreadVolume)
@@ -68,4 +69,40 @@ func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRollbackThatNoScanHasReachedFailsReadsAfterFailover(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.VerifyPeriod = 10000 * time.Hour }
+		c := startScenario(s)
+		c.writeColdVolume()
+		disk := c.Hosts[c.secondary].Disk
+		backup := disk.GetCurrentBlock(coldPath, faultyBlock)
+		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
+		c.RunFor(settleDuration)
+		disk.SetBlock(coldPath, faultyBlock, backup)
+		c.crash(c.primary)
+		c.awaitSoleServer(c.secondary, 10*time.Second)
+		read := &block.Request{Op: block.OpRead, Offset: faultyBlock * block.Size, Length: block.Size}
+		require(c.executeOn(c.secondary, coldVolume, read) != nil, "a read has returned the block that was rolled back")
+		c.requireRecovery(divergence.NoGoodCopy, divergence.ChecksumMismatch)
+		c.awaitRepairs()
+		c.requireReadable(coldVolume, faultyBlock*block.Size, block.Size)
+		c.requireIdentical(coldVolume, 0, coldBlockCount)
+	})
+}
+
+// No write reads the block that it replaces.
+func TestDamageThatWriteReplacesLeavesEqualCopiesAndNoReport(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.VerifyPeriod = 10000 * time.Hour }
+		c := startScenario(s)
+		c.writeColdVolume()
+		c.RunFor(settleDuration)
+		c.Hosts[drawElement(s, bothNodes)].Disk.DamageBlock(coldPath, faultyBlock)
+		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
+		require(len(c.runVerify().Divergences) == 0 && len(c.reports) == 0, "the reports are %+v, expected none", c.reports)
+		c.requireReadable(coldVolume, faultyBlock*block.Size, block.Size)
+		c.requireIdentical(coldVolume, 0, coldBlockCount)
+	})
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// After a reboot only its content confirms an image. A read error says nothing about that, and `volume accept-image` would give up its bytes.
+// A read error says nothing about an image's identity, and `volume accept-image` would give up its bytes.
 func TestUnreadableImageIsNotTakenForForeignOne(t *testing.T) {
 	forEachSeed(t, 4, func(s *simulation) {
 		for _, host := range s.Hosts {

@@ -42,6 +42,7 @@ func TestAdoptedImageStaysUnchanged(t *testing.T) {
 				p.RunCommand(nodeA, 0, "volume", "adopt", "old", "--if-not-exists", "--path-a", paths[nodeA], "--path-b", paths[nodeB])
 			}
 			if name == "file" {
+				p.RunCommand(nodeB, 0, "volume", "accept-image", paths[nodeB])
 				p.StartNodes(nodeB)
 			}
 			requireUnchanged()

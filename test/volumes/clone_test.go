@@ -53,8 +53,8 @@ func TestFilesOnClonedFileSystemsAreDifferentImages(t *testing.T) {
 	requireClean(t, p)
 }
 
-// The sibling holds the newest writes too, and differs in one old block.
-func TestSiblingImageIsWrittenOnlyIfItMatchesInFull(t *testing.T) {
+// The sibling first differs in one old block, and then in none.
+func TestSiblingImageIsWrittenOnlyAfterAcceptance(t *testing.T) {
 	t.Parallel()
 	const siblingOffset = 11 << 20
 	for kind, createImages := range map[string]func(*testing.T, []byte) [2]string{
@@ -85,6 +85,8 @@ func TestSiblingImageIsWrittenOnlyIfItMatchesInFull(t *testing.T) {
 			requireImage(t, p, images[1], sibling)
 
 			p.WriteImage(images[1], 0, template)
+			p.RequireRefusal(nodeB, "twindisk volume accept-image "+link, "node")
+			p.RunCommand(nodeB, 0, "volume", "accept-image", link)
 			p.StartNodes(nodeB)
 			requireClean(t, p)
 		})
@@ -103,7 +105,11 @@ func TestDeviceWithoutIdentityIsRecognizedOnlyWhileItStaysAttached(t *testing.T)
 	devices, link := [2]string{createAnonymousDevice(data), createAnonymousDevice(foreignData)}, filepath.Join(t.TempDir(), "image")
 	require.NoError(t, os.Symlink(devices[0], link))
 	p := pairtest.Start(t, 0, 0)
-	p.RunCommand(nodeA, 0, "volume", "adopt", "old", "--path-a", createFile(t, data), "--path-b", link)
+	adopt := []string{"volume", "adopt", "old", "--path-a", createFile(t, data), "--path-b", link}
+	p.RequireRefusal(nodeA, "has no unique WWID", adopt...)
+	p.RunCommand(nodeB, 0, "volume", "accept-image", link)
+	p.RunCommand(nodeA, 0, adopt...)
+	require.Contains(t, strings.Join(p.GetStatus(nodeB).Warnings, "\n"), "has no unique WWID")
 	p.StopNodes(syscall.SIGKILL, nodeB)
 	p.WriteImage(devices[0], 0, foreignData[:block.Size])
 	p.StartNodes(nodeB)

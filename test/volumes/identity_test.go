@@ -125,6 +125,8 @@ func TestSoleNodeServesFromCopiedFiles(t *testing.T) {
 		runTool(t, "cp", "-a", "--sparse=always", original, original+".copy")
 		exchangePaths(t, original, original+".copy")
 	}
+	p.RequireRefusal(nodeA, "twindisk volume accept-image", "node")
+	p.RunCommand(nodeA, 0, "volume", "accept-image", p.GetImagePath(nodeA, "vm00"), p.GetImagePath(nodeA, "vm01"), path)
 	p.StartNodes(nodeA)
 	p.AwaitDegraded(nodeA)
 	p.RequireContent(nodeA, "vm00", 0, data)

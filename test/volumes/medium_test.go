@@ -1,7 +1,7 @@
 package volumes
 
 import (
-	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,21 +17,21 @@ import (
 	"twindisk/test/pairtest"
 )
 
-// The tests in this file give node b a disk that only its content tells from the one that b has used.
+// The tests in this file give node b a disk that has the identity of the one that b has used.
 
-// mediumPair has the volume vm, whose image on node b is on an ext4 file system of its own.
+// mediumPair has one volume. startMediumPair puts its image on node b on an ext4 file system of its own.
 type mediumPair struct {
 	*pairtest.Pair
-	t                              *testing.T
-	diskPath, mountPath, imagePath string
-	expected                       []byte
+	t                                      *testing.T
+	volume, diskPath, mountPath, imagePath string
+	expected                               []byte
 }
 
-// startMediumPair fills a volume of size bytes, and copies node b's disk at that time to the returned path.
-func startMediumPair(t *testing.T, isNamed bool, size int) (p *mediumPair, clonePath string) {
+// startMediumPair fills a volume, and copies node b's disk at that time to the returned path.
+func startMediumPair(t *testing.T, isNamed bool) (p *mediumPair, clonePath string) {
 	t.Parallel()
-	p = &mediumPair{t: t, diskPath: filepath.Join(pairtest.CreateDirectory(t), "disk"), mountPath: t.TempDir(), expected: pairtest.GenerateData(1, size)}
-	runTool(t, "mkfs.ext4", "-q", "-b", "4096", "-I", "256", p.diskPath, "512M")
+	p = &mediumPair{t: t, volume: "vm", diskPath: filepath.Join(pairtest.CreateDirectory(t), "disk"), mountPath: t.TempDir(), expected: pairtest.GenerateData(1, imageSize)}
+	runTool(t, "mkfs.ext4", "-q", "-b", "4096", "-I", "256", p.diskPath, "64M")
 	runTool(t, "mount", "-o", "loop", p.diskPath, p.mountPath)
 	t.Cleanup(func() { require.NoError(t, exec.Command("umount", p.mountPath).Run()) })
 	p.Pair, p.imagePath = pairtest.Start(t, 0, 0), filepath.Join(p.mountPath, "vm.img")
@@ -56,7 +56,7 @@ func startMediumPair(t *testing.T, isNamed bool, size int) (p *mediumPair, clone
 func (p *mediumPair) writeVolume(seed uint64, offset, length int) {
 	copy(p.expected[offset:], pairtest.GenerateData(seed, length))
 	for first := offset; first < offset+length; first += 16 << 20 {
-		p.WriteVolume(nodeA, "vm", int64(first), p.expected[first:min(first+16<<20, offset+length)])
+		p.WriteVolume(nodeA, p.volume, int64(first), p.expected[first:min(first+16<<20, offset+length)])
 	}
 }
 
@@ -94,130 +94,91 @@ func (p *mediumPair) requireRecovery() {
 	requireImage(p.t, p.Pair, p.imagePath, p.expected)
 }
 
-func (p *mediumPair) readQuarantine() (content []byte) {
-	paths, _ := filepath.Glob(p.GetPath(nodeB, "metadata/quarantine/*")) // The pattern is valid.
-	for _, path := range paths {
-		content = append(content, pairtest.ReadText(path)...)
-	}
-	return content
+func (p *mediumPair) requireRefusalUntilAccepted(message string) {
+	p.t.Helper()
+	p.requireRefusal(message)
+	p.RunCommand(nodeB, 0, "volume", "accept-image", p.imagePath)
+	p.requireRecovery()
 }
 
-func TestUnrelatedDiskWithRecordedIdentityIsRefused(t *testing.T) {
+// rebootNodeB follows a stop. It starts the node in a mount namespace in which the kernel has another boot ID.
+func (p *mediumPair) rebootNodeB() {
+	p.LosePower(1, nodeB)
+	bootIDPath, wrapperPath := createFile(p.t, []byte("second-boot\n")), filepath.Join(p.t.TempDir(), "twindisk")
+	script := fmt.Sprintf(`#!/bin/sh
+exec unshare --mount sh -c 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"' %q %q "$@"
+`, bootIDPath, p.Executable)
+	runTool(p.t, "install", createFile(p.t, []byte(script)), wrapperPath) // This process's forks would keep it busy.
+	_, err := cluster.StartNode(wrapperPath, p.GetPath(nodeB, "node.toml"))
+	require.NoError(p.t, err)
+	p.WaitUntil("node b answers", func() bool { return p.GetStatus(nodeB).Pair != "" })
+}
+
+func TestCloneThatIsAttachedWithoutRebootIsRefused(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		isNamed bool
-		signal  syscall.Signal
+		isNamed        bool
+		signal         syscall.Signal
+		removedPattern string
+		ownDataSize    int
 	}{
-		"named image, clean stop":   {true, syscall.SIGTERM},
-		"named image, power loss":   {true, syscall.SIGKILL},
-		"default image, clean stop": {false, syscall.SIGTERM},
-		"default image, power loss": {false, syscall.SIGKILL},
+		"named image, clean stop":   {true, syscall.SIGTERM, "", imageSize},
+		"named image, crash":        {true, syscall.SIGKILL, "", imageSize},
+		"default image, clean stop": {false, syscall.SIGTERM, "", imageSize},
+		"default image, crash":      {false, syscall.SIGKILL, "", imageSize},
+		"one block of its own":      {true, syscall.SIGTERM, "", block.Size},
+		"without state files":       {true, syscall.SIGTERM, "metadata/volumes/*.state*", imageSize},
+		"without metadata":          {true, syscall.SIGTERM, "metadata", imageSize},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, clonePath := startMediumPair(t, test.isNamed, imageSize)
+			p, clonePath := startMediumPair(t, test.isNamed)
 			p.writeVolume(2, 0, 1<<20)
 			p.StopNodes(test.signal, nodeB)
-			p.LosePower(1, nodeB)
-			p.attachCopy(clonePath)
-			p.WriteImage(p.imagePath, 0, pairtest.GenerateData(3, imageSize))
-			p.requireRefusal("none of its data matches")
-			p.RunCommand(nodeB, 0, "volume", "accept-image", p.imagePath)
-			p.requireRecovery()
-		})
-	}
-}
-
-func TestNodeWithoutChecksumsRefusesDiskThatWasAttachedAnew(t *testing.T) {
-	t.Parallel()
-	for name, pattern := range map[string]string{"state files": "metadata/volumes/*.state*", "metadata": "metadata"} {
-		t.Run(name, func(t *testing.T) {
-			p, clonePath := startMediumPair(t, true, imageSize)
-			p.StopNodes(syscall.SIGTERM, nodeB)
-			paths, _ := filepath.Glob(p.GetPath(nodeB, pattern)) // The pattern is valid.
-			for _, path := range paths {
-				require.NoError(t, os.RemoveAll(path))
+			if test.removedPattern != "" {
+				paths, _ := filepath.Glob(p.GetPath(nodeB, test.removedPattern)) // The pattern is valid.
+				runTool(t, "rm", append([]string{"-r"}, paths...)...)
 			}
 			p.attachCopy(clonePath)
-			p.WriteImage(p.imagePath, 0, pairtest.GenerateData(3, imageSize))
-			p.requireRefusal("attached after the node last used it")
-			p.RunCommand(nodeB, 0, "volume", "accept-image", p.imagePath)
-			p.requireRecovery()
+			p.WriteImage(p.imagePath, int64(imageSize-test.ownDataSize), pairtest.GenerateData(3, test.ownDataSize))
+			p.requireRefusalUntilAccepted("its disk was attached anew")
 		})
 	}
 }
 
-// The clone is a backup as far as any content can tell, and the guest overwrites its own block before a scan reads that.
-func TestWritesOfCloneAreKeptBeforeItIsUsed(t *testing.T) {
-	p, clonePath := startMediumPair(t, true, imageSize)
-	p.writeVolume(2, 0, 1<<20)
-	p.StopNodes(syscall.SIGTERM, nodeB)
-	p.attachCopy(clonePath)
-	const ownOffset = 11<<20 + 600<<10
-	ownData := pairtest.GenerateData(3, block.Size)
-	p.WriteImage(p.imagePath, ownOffset, ownData)
-	p.StartNodes(nodeB)
-	p.writeVolume(4, ownOffset, block.Size)
-	p.AwaitProven()
-	requireImage(t, p.Pair, p.imagePath, p.expected)
-	require.True(t, bytes.Contains(p.readQuarantine(), ownData), "the clone's block is not in the quarantine")
-}
-
-func TestCloneWithMoreWritesThanQuarantineKeepsIsRefused(t *testing.T) {
-	p, clonePath := startMediumPair(t, true, 256<<20)
-	p.StopNodes(syscall.SIGTERM, nodeB)
-	p.attachCopy(clonePath)
-	p.WriteImage(p.imagePath, 32<<20, pairtest.GenerateData(3, 200<<20))
-	p.requireRefusal("the quarantine cannot keep")
-	require.Empty(t, p.readQuarantine())
-}
-
-func TestOwnDiskThatIsAttachedAnewNeedsNoOperator(t *testing.T) {
+// After a reboot nothing tells a clone from the node's own disk. Guests never see its data, which is reported and overwritten.
+func TestDiskWithRecordedIdentityNeedsNoOperatorAfterReboot(t *testing.T) {
 	t.Parallel()
+	const ownOffset = 11 << 20
 	for name, changeImage := range map[string]func(p *mediumPair, backup []byte){
 		"unchanged":       func(*mediumPair, []byte) {},
 		"damaged block":   func(p *mediumPair, _ []byte) { p.WriteImage(p.imagePath, 0, pairtest.GenerateData(3, block.Size)) },
 		"unlisted writes": func(p *mediumPair, _ []byte) { p.WriteImage(p.imagePath, 0, pairtest.GenerateData(3, 1<<20)) },
+		"clone":           func(p *mediumPair, _ []byte) { p.WriteImage(p.imagePath, ownOffset, pairtest.GenerateData(3, 1<<20)) },
 		"restored":        func(p *mediumPair, backup []byte) { p.WriteImage(p.imagePath, 0, backup) },
 		"blank":           func(p *mediumPair, _ []byte) { p.WriteImage(p.imagePath, 0, make([]byte, imageSize)) },
+		"empty data directory": func(p *mediumPair, _ []byte) {
+			require.NoError(p.t, os.RemoveAll(p.GetPath(nodeB, "metadata")))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, _ := startMediumPair(t, true, imageSize)
+			p, _ := startMediumPair(t, true)
 			backup := slices.Clone(p.expected)
 			p.writeVolume(2, 0, imageSize-1<<20)
 			p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...) // The logs then hold no checksum of the backup.
 			p.MakePrimary(nodeA)
 			p.writeVolume(4, 0, block.Size)
 			p.KillNodes(nodeB)
-			p.LosePower(1, nodeB)
 			p.attachCopy(p.diskPath)
 			changeImage(p, backup)
+			p.rebootNodeB()
 			p.requireRecovery()
-			require.Equal(t, name == "restored", len(p.readQuarantine()) > 0, "only a restored image is read before the start")
+			if name == "clone" {
+				reports := p.ListReports(nodeA)
+				require.Len(t, reports, 1)
+				require.Equal(t, [2]int64{ownOffset, 1 << 20}, [2]int64{reports[0].Offset, reports[0].Length})
+			}
+			p.MakePrimary(nodeB)
+			p.RequireContent(nodeB, "vm", 0, p.expected)
 		})
 	}
-}
-
-func TestUnrelatedFileWithNameOfDefaultImageIsRefused(t *testing.T) {
-	t.Parallel()
-	p := &mediumPair{Pair: pairtest.Start(t, 1, imageSize), t: t, expected: pairtest.GenerateData(1, imageSize)}
-	p.imagePath = p.GetImagePath(nodeB, "vm00")
-	p.WriteVolume(nodeA, "vm00", 0, p.expected)
-	p.StopNodes(syscall.SIGTERM, nodeB)
-	require.NoError(t, os.WriteFile(p.imagePath+".new", pairtest.GenerateData(2, imageSize), 0o600))
-	require.NoError(t, os.Rename(p.imagePath+".new", p.imagePath))
-	p.requireRefusal("none of its data matches")
-	p.RunCommand(nodeB, 0, "volume", "accept-image", p.imagePath)
-	p.requireRecovery()
-}
-
-func TestNodeWithoutMetadataRefusesLargeFileWithNameOfDefaultImage(t *testing.T) {
-	t.Parallel()
-	const size = 200 << 20
-	p := &mediumPair{Pair: pairtest.Start(t, 1, size), t: t, expected: make([]byte, size)}
-	p.imagePath = p.GetImagePath(nodeB, "vm00")
-	p.StopNodes(syscall.SIGTERM, nodeB)
-	require.NoError(t, os.RemoveAll(p.GetPath(nodeB, "metadata")))
-	require.NoError(t, os.WriteFile(p.imagePath+".new", pairtest.GenerateData(1, size), 0o600))
-	require.NoError(t, os.Rename(p.imagePath+".new", p.imagePath))
-	p.requireRefusal("the volume's metadata is lost")
 }

@@ -20,6 +20,7 @@ func TestEarlierContentOfAbsentPeersNamedImageIsNotKept(t *testing.T) {
 			p.AwaitDegraded(nodeA)
 			p.RunCommand(nodeA, 0, append(command, "--path-a", paths[nodeA], "--path-b", paths[nodeB])...)
 			p.RestartSoleNode(nodeA)
+			p.RunCommand(nodeB, 0, "volume", "accept-image", paths[nodeB])
 			p.StartNodes(nodeB)
 			requireClean(t, p)
 			require.Zero(t, p.GetStatus(nodeA).Verify.Quarantine.UsedBytes)

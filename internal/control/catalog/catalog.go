@@ -9,10 +9,11 @@
 //	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
 //	deletion.go   delete local volumes
 //	unlisted_deletion.go find the files of a deleted volume whose creation was interrupted
-//	image.go      find each image by its identity, and refuse a foreign one
-//	medium.go     refuse another disk that has an image's identity
+//	image.go      find each image by its identity
+//	ownership.go  refuse a foreign image
+//	overlap.go    refuse an image that shares bytes with another
 //	origin.go     notice that an adoption has lost its image
-//	image_read.go show the progress of reading such an image
+//	image_read.go show the progress of reading a blank image
 //	access.go     check the images without opening them
 //	space.go      refuse a thick volume that does not fit
 //
@@ -28,7 +29,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
@@ -38,7 +38,6 @@ import (
 	"twindisk/internal/storage/format4/logstate"
 	replicas "twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/format4/statefile"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/metadata"
 )
 
@@ -59,18 +58,14 @@ type Volume interface {
 	HasAdoptedContent(t *task.Task, size int64) bool
 	// IsUnused follows OpenReplica, and reports that the metadata has no history beyond a whole or interrupted CreateReplica.
 	IsUnused(t *task.Task) bool
+	// IsNeverCopied follows OpenReplica, and reports that the first copy of the volume is unfinished.
+	IsNeverCopied(t *task.Task) bool
 	// GetStage follows OpenReplica, and says whether the node has ever published the volume as a finished one.
 	GetStage(t *task.Task) logstate.Stage
 	// RunOnImage runs op, which must not change the image.
 	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
 	IsOffline() bool
-	// CompareImage follows OpenReplica, and reads the image until it is known to differ. It stores its position in doneBytes.
-	CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match
-	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
-	CompareNewestWrites(t *task.Task) imagecheck.Match
-	// ConfirmImage follows OpenReplica, and returns an error if the image's content may be another disk's. It stores its position in doneBytes.
-	ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.
@@ -159,9 +154,7 @@ type Catalog struct {
 	returningSpaceErrors map[uint64]error
 	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
 	mergeErr error
-	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.
-	isCopiedStore bool
-	reads         []*imageRead
+	reads    []*imageRead
 	// usedAcceptances holds the paths of the markers that are yet to be removed.
 	usedAcceptances []string
 	// peerRemovals holds the names of the deleted volumes whose files the peer could not remove.
@@ -232,7 +225,7 @@ func (c *Catalog) ListProblems() (problems []string) {
 		return problems
 	}
 	if c.hasMissingImage {
-		return append(problems, fmt.Sprintf("this node has opened no volume (%v): it rejoins once the image is back, or the primary has deleted that volume", c.distrust))
+		return append(problems, fmt.Sprintf("this node has opened no volume (%v): it rejoins once the image is back or accepted, or the primary has deleted that volume", c.distrust))
 	}
 	return append(problems, fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
 		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath()))

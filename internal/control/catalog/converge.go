@@ -185,11 +185,8 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	if err := c.checkNotKept(entry, image); err != nil {
 		return nil, err
 	}
-	check, err := c.inspectImage(t, entry, image, func(check imageCheck) bool { return check.decideCreate(entry) != nil })
+	check, err := c.checkImageForCreation(t, entry, image)
 	if err != nil {
-		return nil, err
-	}
-	if err := check.decideCreate(entry); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	if err := c.checkReturningSpace(entry); err != nil {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/format4/logstate"
 	replicas "twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
@@ -290,12 +288,6 @@ func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 	return nil
 }
 
-func (v *fakeVolume) CompareNewestWrites(t *task.Task) imagecheck.Match {
-	return v.CompareImage(t, nil)
-}
-
-func (v *fakeVolume) ConfirmImage(*task.Task, imagecheck.Change, *atomic.Int64) error { return nil }
-
 func (v *fakeVolume) GetInitializedSize(*task.Task) int64 { return 0 }
 
 func (v *fakeVolume) HasAdoptedContent(*task.Task, int64) bool { return false }
@@ -306,19 +298,11 @@ func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 
 func (v *fakeVolume) IsUnused(*task.Task) bool { return false }
 
+func (v *fakeVolume) IsNeverCopied(*task.Task) bool { return false }
+
 func (v *fakeVolume) GetStage(*task.Task) logstate.Stage { return v.stage }
 
 func (v *fakeVolume) IsOffline() bool { return false }
-
-func (v *fakeVolume) CompareImage(*task.Task, *atomic.Int64) imagecheck.Match {
-	switch expected := v.node.readText(getStatePath(v.entry.ID)); expected {
-	case "":
-		return imagecheck.Unproven
-	case v.node.readText(v.image.Path):
-		return imagecheck.Matches
-	}
-	return imagecheck.Differs
-}
 
 func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
 	err := metadata.RunOp(t, v.file, &store.Op{Kind: store.Extend, Length: size})

@@ -14,9 +14,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
-	"twindisk/internal/control/admin"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/metadata"
 )
 
@@ -36,10 +34,10 @@ type Image struct {
 	ownerName string
 	// isShared means that several of the node's images have the volume's recorded identity.
 	isShared bool
-	// isMediumConfirmed means that the image is on the medium on which the node last used one, or on the metadata's.
-	isMediumConfirmed bool
-	// isCopiedWithStore means that the image is a file of a copied data directory, on the metadata's medium.
-	isCopiedWithStore bool
+	// isReattached is store.ImageIdentity.IsReattached, except for a file on the metadata's medium.
+	isReattached bool
+	// isLinkedAtDefaultPath means that the volume names no image, and that a link or a device has the default path.
+	isLinkedAtDefaultPath bool
 }
 
 func (c *Catalog) getConfiguredPath(entry Entry) string {
@@ -95,8 +93,9 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 			image.LookupErr = cmp.Or(image.LookupErr, anyStatErr) // Names may have been exchanged.
 		}
 		image.IsNamed = entry.Paths[c.Self] != "" || image.IsDevice
-		image.isMediumConfirmed = image.Medium == c.getRecordedIdentity(entry).Medium || !image.IsDevice && image.Medium == metadataInfo.Medium
-		image.isCopiedWithStore = c.isCopiedStore && !image.IsNamed && image.Medium == metadataInfo.Medium
+		image.isLinkedAtDefaultPath = entry.Paths[c.Self] == "" && (image.IsLink || image.IsDevice)
+		isBesideMetadata := !image.IsDevice && image.Medium == metadataInfo.Medium
+		image.isReattached = !isBesideMetadata && c.getRecordedIdentity(entry).IsReattached(image.Info)
 		images[entry.ID] = image
 	}
 	for id, image := range images {
@@ -166,11 +165,17 @@ func (c *Catalog) recordVolume(file metadata.CatalogFile, v *openedVolume) metad
 	return file
 }
 
-// ListWarnings names the images that are not at their configured paths, and the deleted volumes that still have files.
+// ListWarnings names the images that are not at their configured paths or that no later boot recognizes,
+// and the deleted volumes that still have files.
 func (c *Catalog) ListWarnings() (warnings []string) {
 	for _, entry := range c.file.Volumes {
 		if path := c.file.ImagePaths[entry.ID]; path != "" {
 			warnings = append(warnings, fmt.Sprintf("the image of volume %s is at %s instead of %s: correct the names before the next start", entry.Name, path, c.getConfiguredPath(entry)))
+		}
+	}
+	for _, entry := range c.file.Volumes {
+		if !c.getRecordedIdentity(entry).IsLasting() {
+			warnings = append(warnings, c.describeTransientIdentity(c.getImagePath(entry)))
 		}
 	}
 	for _, entry := range c.file.Removals {
@@ -189,123 +194,6 @@ func (c *Catalog) IsImageUnlinked(t *task.Task, entry Entry, path string) bool {
 	}
 	info, err := c.statFile(t, path)
 	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Identity != identity
-}
-
-// imageCheck is what is known of an image before its volume is opened or created.
-type imageCheck struct {
-	Image
-	// recordedIdentity is empty if the node has never held the volume, or could not identify its image.
-	recordedIdentity string
-	// isBlank and isAccepted are set only where a decision can depend on them.
-	isBlank, isAccepted bool
-	isSoleReplica       bool
-}
-
-// hasRecordedIdentity reports that the image, and no other that the node sees, has the volume's identity.
-func (k imageCheck) hasRecordedIdentity() bool {
-	recorded := store.ParseImageIdentity(k.recordedIdentity)
-	if !k.IsNamed {
-		return k.exists && recorded.Identity == k.Identity // It is on whichever device holds the data directory.
-	}
-	return recorded.Matches(k.Info) && !k.isShared
-}
-
-// isRecognized reports that the image of a volume with metadata needs no comparison. Format 1 recorded no identities.
-func (k imageCheck) isRecognized() bool {
-	return k.hasRecordedIdentity() || k.recordedIdentity == "" && k.exists
-}
-
-// inspectImage refuses an image that can never be the one of entry. It writes nothing.
-// needsContent says whether the decision depends on the image's content, which can take long to read.
-func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsContent func(imageCheck) bool) (check imageCheck, err error) {
-	check = imageCheck{Image: image, recordedIdentity: entry.Identities[c.Self], isSoleReplica: c.isSoleReplica}
-	if image.LookupErr != nil {
-		return check, nil // OpenFiles refuses it.
-	}
-	if err := t.Offload(func() error { return c.checkOutsideMetadata(entry.Paths[c.Self]) }); err != nil {
-		return check, err
-	}
-	if image.ownerName != "" {
-		return check, fmt.Errorf("volume %s: %s on node %s is in use by volume %s: correct the paths", entry.Name, image.Path, c.Self, image.ownerName)
-	}
-	check.isBlank = !image.exists
-	if image.exists && (needsContent(check) || check.needsConfirmation()) {
-		if check.isAccepted, err = c.isAccepted(t, check.Info); err != nil {
-			return check, err
-		}
-	}
-	if check.isBlank || check.isAccepted || !needsContent(check) {
-		return check, nil
-	}
-	check.isBlank, err = c.isBlank(t, check.Path)
-	if err != nil {
-		return check, fmt.Errorf("volume %s: cannot read %s on node %s to prove that it is blank: %w; correct the path, "+
-			"or let twindisk overwrite it with `twindisk volume accept-image %s`", entry.Name, check.Path, c.Self, err, check.Path)
-	}
-	return check, nil
-}
-
-// decideOpen accepts or refuses the unrecognized image of a volume that has metadata. isReplaced
-// means that the node needs its peer. Any other accepted image is only unchecked.
-func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, isShort bool) (isReplaced bool, err error) {
-	if k.isAccepted {
-		return isShort || !k.isSoleReplica || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
-	}
-	if !k.IsNamed {
-		// confirmMedium has kept whatever else the file holds, or it was copied with the data directory.
-		return isShort || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
-	}
-	match := imagecheck.Differs
-	if !isShort {
-		c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { match = volume.CompareImage(t, doneBytes) })
-	}
-	switch {
-	case match == imagecheck.Matches, match == imagecheck.Empty && k.isBlank: // It is a copy of the image.
-		return false, nil
-	case k.isSoleReplica: // No peer could fill the image.
-	case k.isBlank:
-		return true, nil
-	case match == imagecheck.Stale && k.replacesFileInPlace() && volume.CompareNewestWrites(t) == imagecheck.Matches: // It is a backup of the image.
-		return true, nil
-	}
-	return false, k.getRefusal()
-}
-
-// replacesFileInPlace reports a file on the recorded file's device. No change of device names or mounts puts it there.
-func (k imageCheck) replacesFileInPlace() bool {
-	recorded := store.ParseImageIdentity(k.recordedIdentity)
-	return !k.IsDevice && !k.isShared && store.IsFileIdentity(recorded.Identity) && recorded.Device == k.Device
-}
-
-// decideCreate accepts or refuses the image of a volume that has no metadata, and which will be overwritten.
-func (k imageCheck) decideCreate(entry Entry) error {
-	switch {
-	case k.isBlank || k.isAccepted:
-		return nil
-	case k.recordedIdentity == "" && (k.IsNamed || entry.Provisioning == admin.Adopted):
-		return nil // The command that created the volume has named the image.
-	case k.recordedIdentity == "":
-		return fmt.Errorf("%s exists and holds data: adopt it or remove it", k.Path)
-	case k.isSoleReplica && entry.ReadySize > 0:
-		return fmt.Errorf("%s may be the only current copy, but its metadata is lost: save it, then run `twindisk volume accept-image %s`", k.Path, k.Path)
-	case k.IsNamed && !k.hasRecordedIdentity():
-		return k.getRefusal()
-	case k.isMediumConfirmed && k.AllocatedBytes <= imagecheck.MaxKeptCount*block.Size:
-		return nil // The quarantine has room for what a resync overwrites.
-	case k.needsConfirmation():
-		return k.getMediumRefusal(errors.New("the volume's metadata is lost"))
-	}
-	return nil
-}
-
-func (k imageCheck) getRefusal() error {
-	recorded := store.ParseImageIdentity(k.recordedIdentity)
-	reason := fmt.Sprintf("it has identity %q, expected %q", k.GetImageIdentity(), recorded)
-	if k.isShared {
-		reason = fmt.Sprintf("several images have the expected identity %q", recorded)
-	}
-	return fmt.Errorf("%s is not this volume's image: %s, and its content does not prove it to be a copy; "+
-		"correct the path, or let twindisk overwrite it with `twindisk volume accept-image %s`", k.Path, reason, k.Path)
 }
 
 // checkOutsideMetadata refuses an image inside the metadata directory, also through symbolic links. It blocks.

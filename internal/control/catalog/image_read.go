@@ -22,7 +22,7 @@ type imageRead struct {
 }
 
 func (r *imageRead) describe() string {
-	return fmt.Sprintf("%s may not be its volume's recorded image, so this node must read all of it first (%s of %s): "+
+	return fmt.Sprintf("%s is not its volume's recorded image, so this node must read all of it to prove it blank (%s of %s): "+
 		"wait, or run `twindisk volume accept-image %[1]s` and restart the node",
 		r.path, humanize.IBytes(uint64(r.doneBytes.Load())), humanize.IBytes(uint64(r.totalBytes)))
 }

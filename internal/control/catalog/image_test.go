@@ -47,13 +47,18 @@ func TestDeletionWithExchangedNamesRemovesOnlyItsOwnImage(t *testing.T) {
 	f.a.requireData("one")
 }
 
-func TestCopiedImagesNeedNoOperator(t *testing.T) {
+func TestCopiedImagesOfSoleNodeAreServedOnceAccepted(t *testing.T) {
 	f := newFixture(t, 1)
 	f.a.createWithData("default")
 	f.createNamedWithData("named")
 	f.a.stop()
 	f.a.replaceFile(getImagePath("default"), "default")
 	f.a.replaceFile("/dev/named", "named")
+	err := f.a.start(true)
+	for _, path := range []string{getImagePath("default"), "/dev/named"} {
+		require.ErrorContains(t, err, "twindisk volume accept-image "+path)
+		f.a.acceptImage(path)
+	}
 	require.NoError(t, f.a.start(true))
 	f.a.requireData("default", "named")
 
@@ -66,12 +71,15 @@ func TestCopiedImagesNeedNoOperator(t *testing.T) {
 // A replica itself notices that an image with the recorded identity is truncated or restored.
 func TestReplacedDefaultImageIsOutdated(t *testing.T) {
 	f := newFixture(t, 1)
-	f.a.createWithData("restored", "missing")
+	f.a.createWithData("restored", "missing", "blank")
 	f.a.stop()
 	f.a.replaceFile(getImagePath("restored"), "backup")
 	f.a.disk.RemoveFile(getImagePath("missing"))
+	f.a.replaceFile(getImagePath("blank"), "")
+	require.ErrorContains(t, f.a.start(false), "accept-image "+getImagePath("restored"))
+	f.a.acceptImage(getImagePath("restored"))
 	require.NoError(t, f.a.start(false))
-	require.Len(t, f.a.volumes, 2)
+	require.Len(t, f.a.volumes, 3)
 	for name, v := range f.a.volumes {
 		require.True(t, v.isOutdated, name)
 	}
@@ -97,7 +105,7 @@ func TestForeignDeviceIsRefusedUntilAccepted(t *testing.T) {
 				f.a.acceptImage("/dev/one")
 			}
 			require.NoError(t, f.a.start(test.isSoleReplica))
-			require.True(t, f.a.volumes["one"].isOutdated)
+			require.Equal(t, !test.isSoleReplica, f.a.volumes["one"].isOutdated)
 			require.False(t, f.a.volumes["two"].isOutdated)
 			require.Len(t, f.a.readFiles(), len(expected), "an acceptance applies once")
 		})

@@ -73,11 +73,11 @@ func (c *Catalog) OpenVolumes(t *task.Task, isSoleReplica bool) error {
 	return c.openListedVolumes(t, false)
 }
 
-// AwaitPeer follows an OpenVolumes that has failed on a secondary with cause, a missing image. The primary may have
+// AwaitPeer follows an OpenVolumes that has failed with cause, a missing or refused image. The peer may have
 // deleted that volume, so the catalog becomes untrusted, and each merge tries to open the volumes.
 func (c *Catalog) AwaitPeer(cause error) {
 	c.distrust, c.hasMissingImage = cause, true
-	c.Logger.Error("an image is missing, so this node waits for the peer's catalog", "error", cause)
+	c.Logger.Error("an image is missing or refused, so this node waits for the peer's catalog", "error", cause)
 }
 
 // ForceTrust accepts an untrusted catalog, for a forced promotion. The volumes that it lacks keep their files, and return with the peer.
@@ -102,13 +102,16 @@ func (c *Catalog) openListedVolumes(t *task.Task, mayHaveGrown bool) error {
 	entries := slices.DeleteFunc(slices.Clone(c.file.Volumes), func(entry Entry) bool { return c.volumes[entry.ID] != nil })
 	images := c.locateImages(t, c.file.Catalog)
 	var opened []*openedVolume
-	err := task.ForEach(t, entries, openParallelism, func(t *task.Task, entry Entry) error {
+	var openErrors []error // It names every refused image, so one command can accept them all.
+	_ = task.ForEach(t, entries, openParallelism, func(t *task.Task, entry Entry) error {
 		volume, err := c.openVolume(t, entry, images[entry.ID], mayHaveGrown)
 		if err == nil {
 			opened = append(opened, volume)
 		}
-		return err
+		openErrors = append(openErrors, err)
+		return nil
 	})
+	err := errors.Join(openErrors...)
 	if err == nil {
 		err = task.ForEach(t, opened, len(opened), func(t *task.Task, v *openedVolume) error { return v.recoverVolume(t) })
 	}
@@ -147,31 +150,27 @@ func (v *openedVolume) recoverVolume(t *task.Task) error {
 
 // openVolume opens a volume for which this node has had metadata. With mayHaveGrown, entry may predate a growth.
 func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrown bool) (*openedVolume, error) {
-	check, err := c.inspectImage(t, entry, image, func(check imageCheck) bool { return check.IsNamed && !check.isRecognized() })
+	check, err := c.checkImageForOpen(t, entry, image)
 	if err != nil {
-		return nil, err
-	}
-	if image.exists && !check.isAccepted { // An operator may also give up the bytes of a recognized image.
-		if check.isAccepted, err = c.isAccepted(t, image.Info); err != nil {
-			return nil, err
-		}
+		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	if mayHaveGrown {
-		if entry, err = c.recoverGrowth(t, entry, image); err != nil {
+		if entry, err = c.recoverGrowth(t, entry, check.Image); err != nil {
 			return nil, err
 		}
 	}
 	entry.IsOriginReplaced = c.isOriginReplaced(t, entry, check)
-	return c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
+	return c.loadVolume(t, entry, check.Image, func(v *openedVolume, imageSize int64) error {
 		if err := v.OpenReplica(t, v.entry.Size); err != nil || v.IsOffline() {
 			return err
 		}
-		if err := c.confirmMedium(t, check, v); err != nil || check.isRecognized() && !check.isAccepted {
-			return err
+		if check.isRecognized() && check.isAccepted && v.IsNeverCopied(t) {
+			return nil // The marker may have outlasted the creation that has used it.
 		}
+		// An accepted image of a sole node may be a copy, and is served like any unchecked one.
 		v.isAccepted = check.isAccepted
-		v.isReplaced, err = c.decideOpen(t, check, v, imageSize < entry.Size)
-		return err
+		v.isReplaced = check.isBlank || check.isAccepted && (!c.isSoleReplica || imageSize < entry.Size)
+		return nil
 	})
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"twindisk/internal/base/task"
@@ -10,12 +11,18 @@ import (
 	"twindisk/internal/storage/metadata"
 )
 
-// checkOverlaps refuses target if the named image of a new or grown volume shares bytes with another file or device, whose content must stay.
+// This file keeps the node from taking bytes that belong to another volume's image or to the data directory.
+
+// checkOverlaps refuses target if the image of a new or grown volume overlaps another one.
 // It precedes the deletions of target, after which no entry names a kept image.
 func (c *Catalog) checkOverlaps(t *task.Task, target metadata.Catalog) (err error) {
-	changed := slices.DeleteFunc(listNamedVolumes(target, c.Self), func(entry Entry) bool {
+	changed := slices.DeleteFunc(slices.Clone(target.Volumes), func(entry Entry) bool {
 		local, found := c.file.FindByID(entry.ID)
-		return found && entry.Size <= local.Size
+		if found && entry.Size <= local.Size {
+			return true
+		}
+		_, err := c.statFile(t, c.getImagePath(entry))
+		return errors.Is(err, fs.ErrNotExist) && entry.Identities[c.Self] == "" // The node creates a new file.
 	})
 	if len(changed) == 0 {
 		return nil
@@ -23,42 +30,65 @@ func (c *Catalog) checkOverlaps(t *task.Task, target metadata.Catalog) (err erro
 	images := c.locateImages(t, c.file.Catalog, changed...)
 	for _, entry := range changed {
 		refusal := c.checkOverlap(t, target, entry, slices.Concat(c.file.Volumes, changed), images)
-		if refusal != nil && c.isSoleReplica && entry.ReadySize > 0 && !c.HasVolume(entry.ID) {
+		if refusal == nil {
+			continue
+		}
+		if c.isSoleReplica && entry.ReadySize > 0 && !c.HasVolume(entry.ID) {
 			c.abandoned[entry.ID] = entry
 		}
-		err = errors.Join(err, refusal)
+		err = errors.Join(err, fmt.Errorf("volume %s: %w", entry.Name, refusal))
 	}
 	return err
 }
 
-// checkOverlap compares the image of entry with those of others.
-func (c *Catalog) checkOverlap(t *task.Task, target metadata.Catalog, entry Entry, others []Entry, images map[uint64]Image) error {
-	for _, other := range others {
-		image, otherImage := images[entry.ID], images[other.ID]
-		if image.Instance == otherImage.Instance || !c.getUsedRegion(target, entry.ID, image).Overlaps(c.getUsedRegion(target, other.ID, otherImage)) {
-			continue // inspectImage and vacateImage handle two paths of one image.
-		}
-		refusal := fmt.Errorf("volume %s: %s on node %s overlaps %s", entry.Name, image.Path, c.Self, otherImage.Path)
-		if _, isLive := target.FindByID(other.ID); isLive {
-			return fmt.Errorf("%w, which is in use by volume %s: correct the paths, or delete one of the volumes", refusal, other.Name)
-		}
-		if tombstone, _ := target.FindTombstone(other.ID); !tombstone.KeepsImage {
-			continue
-		}
-		if isAccepted, err := c.isAccepted(t, image.Info); err != nil {
-			return err
-		} else if !isAccepted {
-			return fmt.Errorf("%w, which may be the only copy of the superseded volume %s: save it, then run `twindisk volume accept-image %s` on that node", refusal, other.Name, image.Path)
-		}
-	}
-	return nil
+// checkReplacementOverlaps refuses the image that has replaced the recorded one of entry if it overlaps another one.
+func (c *Catalog) checkReplacementOverlaps(t *task.Task, entry Entry) error {
+	images := c.locateImages(t, c.file.Catalog, entry)
+	return c.checkOverlap(t, c.file.With(entry), entry, c.file.Volumes, images)
 }
 
-// getUsedRegion limits the region of a named device to the size of volume id in target. A file, a linked device or a kept image counts whole.
-func (c *Catalog) getUsedRegion(target metadata.Catalog, id uint64, image Image) store.Region {
-	region := image.Region
-	if entry, isLive := target.FindByID(id); isLive && image.IsDevice && entry.Paths[c.Self] != "" {
-		region.End = min(region.End, region.Start+entry.Size)
+// checkOverlap compares the image of entry with those of others, and with the metadata directory.
+func (c *Catalog) checkOverlap(t *task.Task, target metadata.Catalog, entry Entry, others []Entry, images map[uint64]Image) error {
+	image := images[entry.ID]
+	regions := listUsedRegions(target, entry.ID, image)
+	var doubt error // An acceptance overrides it.
+	if info, err := c.statFile(t, c.MetadataDirectory); err == nil && store.FindOverlap(regions, info.Regions) != store.Disjoint {
+		doubt = fmt.Errorf("%s on node %s may overlap the file system of %s: %s",
+			image.Path, c.Self, c.MetadataDirectory, adviseAcceptance(image.Path))
 	}
-	return region
+	for _, other := range others {
+		otherImage := images[other.ID]
+		overlap := store.FindOverlap(regions, listUsedRegions(target, other.ID, otherImage))
+		_, isLive := target.FindByID(other.ID)
+		tombstone, _ := target.FindTombstone(other.ID)
+		switch {
+		case overlap == store.Disjoint:
+		case image.Instance == otherImage.Instance: // inspectImage, vacateImage and the locks handle two paths of one image.
+		case isLive && overlap == store.Overlaps:
+			return fmt.Errorf("%s on node %s overlaps %s, which is in use by volume %s: "+
+				"correct the paths, or delete one of the volumes", image.Path, c.Self, otherImage.Path, other.Name)
+		case isLive:
+			doubt = fmt.Errorf("%s on node %s may overlap %s, which is in use by volume %s, since one device holds both: %s",
+				image.Path, c.Self, otherImage.Path, other.Name, adviseAcceptance(image.Path))
+		case tombstone.KeepsImage:
+			doubt = fmt.Errorf("%s on node %s overlaps %s, which may be the only copy of the superseded volume %s: "+
+				"save it, then run `twindisk volume accept-image %[1]s` on that node", image.Path, c.Self, otherImage.Path, other.Name)
+		}
+	}
+	if doubt == nil {
+		return nil
+	}
+	if isAccepted, err := c.useAcceptance(t, image.Info); err != nil || isAccepted {
+		return err
+	}
+	return doubt
+}
+
+// listUsedRegions limits a device to the size of volume id in target. A file or a kept image counts whole.
+func listUsedRegions(target metadata.Catalog, id uint64, image Image) []store.Region {
+	regions := slices.Clone(image.Regions)
+	if entry, isLive := target.FindByID(id); isLive && image.IsDevice && len(regions) > 0 {
+		regions[0].End = min(regions[0].End, regions[0].Start+entry.Size)
+	}
+	return regions
 }

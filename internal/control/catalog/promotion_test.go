@@ -39,6 +39,7 @@ func TestReturningVolumeTreatsForeignContentAsBlank(t *testing.T) {
 		f.b.disk.SetBlock("/dev/used", 0, nil)
 		require.NoError(t, f.b.create(newNamedSpec("vm", "/dev/used")))
 	})
+	f.a.acceptImage("/dev/used")
 	f.rejoinB()
 	require.Equal(t, replicas.NeedsResync, f.a.volumes["vm"].content)
 }

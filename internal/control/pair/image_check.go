@@ -27,7 +27,6 @@ func (p *Pair) watchImage(t *task.Task, v *volume) error {
 		}
 		return nil
 	})
-	v.isTrustedAtOpen = !isUnchecked || resumedBlocks != nil
 	if isUnchecked {
 		p.imageChecker.MarkUnchecked(v.describeForVerify(), newestWrites, resumedBlocks)
 	}

@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/catalog"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/storage/envelope"
@@ -55,7 +56,7 @@ func (p *Pair) Start(t *task.Task) error {
 	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
-	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runWriteProbes, p.runRetries, p.runDeferredComparisons, p.runCheckpointPublisher} {
+	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runRetries, p.runDeferredComparisons, p.runCheckpointPublisher} {
 		p.Go(background)
 	}
 	p.verifier.Start()
@@ -85,7 +86,11 @@ func (p *Pair) openVolumes(t *task.Task) error {
 		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
 	}
 	hello := p.machine.GetHello()
-	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); errors.Is(err, fs.ErrNotExist) && !p.machine.IsPrimary() {
+	isSole := hello.State.Record.Degraded && hello.IsListed()
+	// A restored node that needs its peer in any case keeps running, so accepting its images is enough.
+	isRestored := hello.State.Defect != membership.NoDefect || !isSole && hello.State.Files.IsCopyOf(p.stored.Membership.Files)
+	err := p.catalog.OpenVolumes(t, isSole)
+	if isRestored && errors.Is(err, catalog.ErrForeignImage) || !p.machine.IsPrimary() && errors.Is(err, fs.ErrNotExist) {
 		p.catalog.AwaitPeer(err)
 		p.machine.RevokeUpToDate()
 	} else if err != nil {
@@ -118,9 +123,6 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 	})
 	if err != nil {
 		return err
-	}
-	if files.IsCopyOf(p.stored.Membership.Files) {
-		p.catalog.NoteCopiedStore()
 	}
 	config := membership.Config{
 		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files, HasVolumes: p.catalog.HasStoredVolumes(),

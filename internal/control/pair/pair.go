@@ -149,7 +149,6 @@ type Pair struct {
 	faults    faults
 	host      hostState
 	restart   restartState
-	probe     probeState
 	replay    replayState
 	history   writeHistory
 	// witnessErr is the result of the latest call to the witness.

@@ -114,9 +114,6 @@ func (p *Pair) scanComparable(t *task.Task, s *session, volumes []*volume, spec 
 
 // tryFinishResync syncs both nodes and declares both up to date, unless blocks still await a comparison.
 func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err error) {
-	if err := p.awaitFirstProbe(t, s); err != nil {
-		return false, err
-	}
 	if err := s.Lock(t, &p.catalogLock); err != nil {
 		return false, err
 	}
@@ -144,9 +141,6 @@ func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err e
 }
 
 func (p *Pair) handleFinishResync(t *task.Task, s *session, _ peer.Empty) (peer.Empty, error) {
-	if err := p.awaitFirstProbe(t, s); err != nil {
-		return peer.Empty{}, err
-	}
 	if err := p.finishResync(t, s); err != nil {
 		return peer.Empty{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
@@ -17,7 +16,6 @@ import (
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/format4/statefile"
-	"twindisk/internal/storage/imagecheck"
 )
 
 // This file replays the payloads of the volumes that a lost or stale catalog does not open.
@@ -204,22 +202,8 @@ func (p *Pair) identifyImage(t *task.Task, u unlistedVolume, v *volume, info sto
 		return fmt.Errorf("%s has %d bytes, expected at least %d: %s", v.imagePath, imageSize, u.sizeBytes, p.describeAssignment(u))
 	case isShort:
 		return errForeignImage
-	case isNamed || hasRecordedPath && v.CompareImage(t, new(atomic.Int64)) == imagecheck.Matches:
+	case isNamed:
 		return nil
 	}
-	var evidence string
-	err := p.runOnVolume(t, v, func(t *task.Task) error {
-		heldCount, dataCount := v.Replica.CountSettledWrites(t)
-		if heldCount == 0 && dataCount > 0 && u.image.Path != "" && !hasRecordedPath {
-			return errForeignImage
-		}
-		conflictCount, blockCount := v.Replica.CountReplayConflicts(t)
-		evidence = fmt.Sprintf("it holds %d of %d sampled earlier writes, and %d of %d logged blocks hold an expected version",
-			heldCount, dataCount, blockCount-conflictCount, blockCount)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return fmt.Errorf("nothing proves whether this is its image (%s): %s", evidence, p.describeAssignment(u))
+	return fmt.Errorf("nothing proves whether this is its image: %s", p.describeAssignment(u))
 }

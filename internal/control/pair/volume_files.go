@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
@@ -17,7 +16,6 @@ import (
 	"twindisk/internal/storage/format4/logstate"
 	"twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/format4/writelog"
-	"twindisk/internal/storage/imagecheck"
 )
 
 // This file gives the catalog its access to a volume's files.
@@ -112,6 +110,11 @@ func (v *volume) IsUnused(t *task.Task) (isUnused bool) {
 	return isUnused
 }
 
+func (v *volume) IsNeverCopied(t *task.Task) (isIncomplete bool) {
+	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { isIncomplete = v.Replica.IsIncomplete(); return nil })
+	return isIncomplete
+}
+
 func (v *volume) GetStage(t *task.Task) (stage logstate.Stage) {
 	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { stage = v.Replica.GetStage(); return nil })
 	return stage
@@ -119,39 +122,6 @@ func (v *volume) GetStage(t *task.Task) (stage logstate.Stage) {
 
 func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.RunOnImage(t, op) })
-}
-
-func (v *volume) CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match {
-	return v.runComparison(t, func(t *task.Task) imagecheck.Match { return v.Replica.CompareImage(t, doneBytes) })
-}
-
-func (v *volume) CompareNewestWrites(t *task.Task) imagecheck.Match {
-	return v.runComparison(t, v.Replica.CompareNewestWrites)
-}
-
-func (v *volume) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error {
-	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		if (change == imagecheck.OtherBoot || change == imagecheck.OtherMedium) && v.Replica.ImageCheck.HasChangedFile() {
-			change = imagecheck.ChangedFile
-		}
-		if change == imagecheck.RestoredFile && v.Replica.HoldsEarlierData(t) {
-			return nil
-		}
-		return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine)
-	})
-	if err == nil && change != imagecheck.OtherFile && change != imagecheck.RestoredFile { // Only a sample may have been read.
-		v.pair.history.region[0] = historyMayHaveClone
-	}
-	return err
-}
-
-func (v *volume) runComparison(t *task.Task, compare func(*task.Task) imagecheck.Match) imagecheck.Match {
-	var match imagecheck.Match
-	_ = v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		match = compare(t)
-		return nil
-	})
-	return match
 }
 
 func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {

@@ -31,8 +31,6 @@ type volume struct {
 	polled volumeStatus
 	// isInitialized means that the volume has had a write log, whose tail must outlast it.
 	isInitialized bool
-	// isTrustedAtOpen means that a clean stop has spared the image, or a part of it, the check.
-	isTrustedAtOpen bool
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
 	// isMirroring means that this task is an adoption which has checked its origin, so the peer's image may be overwritten.

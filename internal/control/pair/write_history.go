@@ -14,7 +14,6 @@ import (
 //
 // A node has a known history once the pair has found both images good. It keeps that status in its run directory, unless it
 // serves alone and then loses metadata. Its peer keeps it as long as it is connected or serves alone, which excludes a takeover.
-// Neither holds for a disk that was attached anew, which may be a clone with writes of its own.
 
 // The values of writeHistory.region[0]. They are stored.
 const (
@@ -23,8 +22,6 @@ const (
 	historyMirrored
 	// historyUnmirrored means that the node has served alone since, so only its metadata lists some writes.
 	historyUnmirrored
-	// historyMayHaveClone is historyUnknown, whatever the peer knows.
-	historyMayHaveClone
 )
 
 type writeHistory struct {
@@ -44,7 +41,7 @@ func (p *Pair) checkWriteHistory(t *task.Task) {
 
 func (p *Pair) describeWriteHistory() (history peer.WriteHistory) {
 	status := p.history.region[0]
-	history.IsKnown[p.options.Self], history.MayHaveClone = status == historyMirrored || status == historyUnmirrored, status == historyMayHaveClone
+	history.IsKnown[p.options.Self] = status == historyMirrored || status == historyUnmirrored
 	history.IsKnown[p.options.Self.Peer()] = p.Now() < p.history.peerExpiry
 	isComplete := history.IsKnown == [2]bool{true, true}
 	history.IsVerified = !isComplete && p.areImagesVerified()
@@ -58,14 +55,11 @@ func (p *Pair) updateWriteHistory(now time.Duration) {
 	// Only a changed claim counts, because the last message may precede a pause of this process.
 	if isConnected && s.GetPeerHealth().WriteHistory != s.peerHistory {
 		s.peerHistory = s.GetPeerHealth().WriteHistory
-		own.IsKnown[self] = own.IsKnown[self] || s.peerHistory.IsKnown[self] && !own.MayHaveClone
+		own.IsKnown[self] = own.IsKnown[self] || s.peerHistory.IsKnown[self]
 		own.IsKnown[self.Peer()] = own.IsKnown[self.Peer()] || s.peerHistory.IsKnown[self.Peer()]
 	}
 	if own.IsVerified || isConnected && s.peerHistory.IsVerified {
 		own.IsKnown = [2]bool{true, true}
-	}
-	if isConnected && s.peerHistory.MayHaveClone {
-		own.IsKnown[self.Peer()], h.peerExpiry = false, 0
 	}
 	permission := p.machine.GetPermission(now)
 	if own.IsKnown[self.Peer()] && (isConnected || permission.IsStandalone) {

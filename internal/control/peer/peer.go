@@ -77,8 +77,6 @@ type Health struct {
 type WriteHistory struct {
 	// IsKnown is indexed by node, and means that the sender can rule that out.
 	IsKnown [2]bool `json:"is_known"`
-	// MayHaveClone means that the sender has confirmed an image only by a sample, so IsKnown does not apply to it.
-	MayHaveClone bool `json:"may_have_clone,omitzero"`
 	// IsVerified means that the sender has found all images of both nodes good. It ends once IsKnown is set for both.
 	IsVerified bool `json:"is_verified,omitzero"`
 }

@@ -311,10 +311,7 @@ func (n *node) publishStatus(ctx context.Context) {
 func (n *node) stop() error {
 	n.logger.Info("stopping")
 	n.frontend.history.Flush(historyFlushTimeout) // The guests would have to wait for these writes after suspend.
-	probeContext, cancelProbeWait := context.WithTimeout(context.Background(), stopTimeout)
-	defer cancelProbeWait()
-	_ = n.service.run(probeContext, n.service.pair.StopProbe) // After its timeout, Stop waits for the read.
-	n.frontend.history.CancelClientWaits()                    // They are no progress of Stop, and CloseClientHistory stores their changes.
+	n.frontend.history.CancelClientWaits()        // They are no progress of Stop, and CloseClientHistory stores their changes.
 	n.frontend.suspend()
 	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -18,27 +19,35 @@ const (
 	zfsMagic = 0x2fc12fc1
 	// deviceSeparator precedes Info.Device in a stored identity, and mediumSeparator precedes Info.Medium.
 	deviceSeparator, mediumSeparator = ";on:", ";medium:"
+	// fileSystemPrefix starts the ID of a file system.
+	fileSystemPrefix = "fsid:"
+	// noDevice is the Info.Device of a file that is on no block device.
+	noDevice = "none"
 )
 
 // Stat describes the file or block device at path, through symbolic links. It does not open it.
-func Stat(path string) (Info, error) {
+func Stat(path string) (info Info, err error) {
 	var status unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
 		return Info{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	if status.Mode&unix.S_IFMT == unix.S_IFBLK {
-		return findSysfsDevice(status.Rdev_major, status.Rdev_minor).describe(diskDirectory), nil
+		info = findSysfsDevice(status.Rdev_major, status.Rdev_minor).describe(diskDirectory)
+	} else {
+		var fileSystem unix.Statfs_t
+		if err := unix.Statfs(path, &fileSystem); err != nil {
+			return Info{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
+		}
+		info = describeFile(&status, &fileSystem)
 	}
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(path, &fileSystem); err != nil {
-		return Info{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
-	}
-	return describeFile(&status, &fileSystem), nil
+	_, err = os.Readlink(path)
+	info.IsLink = err == nil
+	return info, nil
 }
 
 func describeFile(status *unix.Statx_t, fileSystem *unix.Statfs_t) Info {
 	info := Info{Size: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize}
-	fileSystemID := fmt.Sprintf("fsid:%08x%08x", uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]))
+	fileSystemID := fileSystemPrefix + fmt.Sprintf("%08x%08x", uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]))
 	info.Identity = fmt.Sprintf("inode:%d,%s", status.Ino, fileSystemID)
 	// The birth time separates file systems, and files that reuse an inode number. Unlike
 	// the ID of an XFS file system, it does not change when a reboot renumbers the devices.
@@ -46,7 +55,7 @@ func describeFile(status *unix.Statx_t, fileSystem *unix.Statfs_t) Info {
 		info.Identity = fmt.Sprintf("inode:%d,birth:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
 	}
 	info.Instance = fmt.Sprintf("%s,device:%d:%d", info.Identity, status.Dev_major, status.Dev_minor)
-	info.Region = Region{Base: info.Instance, End: math.MaxInt64}
+	info.Regions = []Region{{Base: info.Instance, End: math.MaxInt64}}
 	// A file system that stores whole seconds would hide a write that closely follows the node's last.
 	if status.Ctime.Nsec != 0 {
 		info.ChangeToken = fmt.Sprintf("%s,change:%d.%09d", info.Identity, status.Ctime.Sec, status.Ctime.Nsec)
@@ -58,8 +67,9 @@ func describeFile(status *unix.Statx_t, fileSystem *unix.Statfs_t) Info {
 	case status.Dev_major != 0:
 		device := findSysfsDevice(status.Dev_major, status.Dev_minor)
 		info.Device, info.Medium = device.identifyAsFileSystem(), device.identifyMedium()
+		info.Regions = append(info.Regions, device.listAllocatedRegions("file system")...)
 	default:
-		info.Device = "none"
+		info.Device = noDevice
 	}
 	return info
 }
@@ -99,7 +109,7 @@ func ParseImageIdentity(stored string) ImageIdentity {
 // Matches reports whether info has the identity. It may be that of a clone or of another disk, unless it has the Medium too.
 func (i ImageIdentity) Matches(info Info) bool {
 	switch {
-	case i.Identity != info.Identity || cmp.Or(i.Identity, i.Device) == "":
+	case !i.MatchesFile(info) || cmp.Or(i.Identity, i.Device) == "":
 		return false
 	case i.Device == info.Device:
 		return true
@@ -111,10 +121,26 @@ func (i ImageIdentity) Matches(info Info) bool {
 	return i.Device == "" || recordedBoot != "" && currentBoot != "" && recordedBoot != currentBoot
 }
 
-// PrecedesBootOf reports that the Medium was recorded in another boot than that of info.
-func (i ImageIdentity) PrecedesBootOf(info Info) bool {
-	recordedBoot, currentBoot := findBootID(i.Medium), findBootID(info.Medium)
-	return recordedBoot != "" && currentBoot != "" && recordedBoot != currentBoot
+// MatchesFile is Matches without the comparison of the devices that hold a file.
+func (i ImageIdentity) MatchesFile(info Info) bool {
+	// A reboot that renumbers the devices changes the ID of an XFS, which stands for the birth time before version 5.
+	recordedInode, _, _ := strings.Cut(i.Identity, ","+fileSystemPrefix)
+	currentInode, _, _ := strings.Cut(info.Identity, ","+fileSystemPrefix)
+	isOnSameDevice := IsFileIdentity(i.Identity) && i.Device == info.Device && info.Device != noDevice
+	return i.Identity == info.Identity || isOnSameDevice && recordedInode == currentInode
+}
+
+// IsReattached reports that the identity was recorded in this boot on another disk than that of info, or before that
+// disk was detached. A file system that is not on one block device has another Medium at each mount, and is exempt.
+func (i ImageIdentity) IsReattached(info Info) bool {
+	isExempt := !info.IsDevice && (info.Device == noDevice || strings.HasPrefix(info.Device, fileSystemPrefix))
+	bootID := findBootID(i.Medium)
+	return !isExempt && bootID != "" && bootID == findBootID(info.Medium) && i.Medium != info.Medium
+}
+
+// IsLasting is false for a device whose identity is missing or shared, which no later boot recognizes.
+func (i ImageIdentity) IsLasting() bool {
+	return findBootID(i.Device) == "" || IsFileIdentity(strings.TrimPrefix(i.Identity, loopPrefix))
 }
 
 // IsFileIdentity reports whether identity is that of a regular file.
@@ -122,7 +148,7 @@ func IsFileIdentity(identity string) bool { return strings.HasPrefix(identity, "
 
 // SurvivesReboot reports whether identity is certain to be the same after a reboot, which the ID of a file system is not.
 func SurvivesReboot(identity string) bool {
-	return identity != "" && !strings.Contains(identity, ",fsid:")
+	return identity != "" && !strings.Contains(identity, ","+fileSystemPrefix)
 }
 
 // Stat implements FileSystem.

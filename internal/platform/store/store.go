@@ -130,8 +130,11 @@ type Info struct {
 	IsDevice bool
 	// Instance is the same for two paths only if they lead to one file or device. It is valid for one boot.
 	Instance string
-	// Region locates the bytes, which another file or device may share.
-	Region Region
+	// IsLink means that the last element of the path is a symbolic link.
+	IsLink bool
+	// Regions locates the bytes, which another file or device may share. The first has exactly
+	// the image's bytes, and each other one is a device below it.
+	Regions []Region
 	// Medium names the device, or the one that holds the file, until it is detached or the host reboots. Unlike
 	// an identity, it is assigned by the kernel, so no clone and no disk with the same WWID has it.
 	Medium string

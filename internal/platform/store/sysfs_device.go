@@ -52,7 +52,7 @@ func (d sysfsDevice) splitPartition() (disk sysfsDevice, suffix string) {
 // describe looks for other disks with the same identity in directory.
 func (d sysfsDevice) describe(directory string) Info {
 	disk, suffix := d.splitPartition()
-	info := Info{IsDevice: true, Instance: disk.identifyInstance() + suffix, Medium: d.identifyMedium(), Region: d.getRegion()}
+	info := Info{IsDevice: true, Instance: disk.identifyInstance() + suffix, Medium: d.identifyMedium(), Regions: d.listRegions()}
 	if counters := d.readWriteCounters(); counters != "" {
 		info.ChangeToken = info.Instance + counters
 	}
@@ -146,9 +146,8 @@ func (d sysfsDevice) readWriteCounters() string {
 		}
 		return counters + "," + backing.ChangeToken
 	}
-	lowerPaths, _ := filepath.Glob(filepath.Join(string(disk), "slaves", "*")) // The pattern is valid.
-	for _, path := range lowerPaths {
-		lowerCounters := resolveSysfsDevice(path).readWriteCounters()
+	for _, lower := range disk.listLowerDevices() {
+		lowerCounters := lower.readWriteCounters()
 		if lowerCounters == "" {
 			return ""
 		}

@@ -47,6 +47,9 @@ func TestStoredIdentitiesMatch(t *testing.T) {
 		{file + ";on:dm/uuid:1", Info{Identity: file, Device: "dm/uuid:2"}, false},
 		{file + ";on:boot:1,node:1", Info{Identity: file, Device: "boot:1,node:2"}, false},
 		{file + ";on:boot:1,node:1", Info{Identity: file, Device: "boot:2,node:2"}, true},
+		{"inode:12,fsid:1;on:wwid:1", Info{Identity: "inode:12,fsid:2", Device: "wwid:1"}, true},
+		{"inode:12,fsid:1;on:wwid:1", Info{Identity: "inode:13,fsid:1", Device: "wwid:1"}, false},
+		{"inode:12,fsid:1;on:none", Info{Identity: "inode:12,fsid:2", Device: "none"}, false},
 		{";on:boot:1,node:1", Info{Device: "boot:1,node:1"}, true},
 		{";on:boot:1,node:1", Info{Device: "boot:2,node:1"}, false},
 	} {

@@ -1,4 +1,4 @@
-// Package imagecheck tells whether an image is the one that its volume's metadata describes. It writes nothing.
+// Package imagecheck tells whether an image may lack writes that its volume's metadata lists. It writes nothing.
 package imagecheck
 
 import (
@@ -21,8 +21,8 @@ type Monitor struct {
 	// OnMismatch, unless it is nil, receives the blocks from the first to the last one of an examination that fail their checksums although no record explains it.
 	OnMismatch func(blocks rangeset.Range)
 
-	isUncheckedAtOpen, hasChangedFile bool
-	cleanStop                         CleanStop
+	isUncheckedAtOpen bool
+	cleanStop         CleanStop
 	// resumedBlocks is CleanStop.UncheckedBlocks of an image that is unchanged since.
 	resumedBlocks *rangeset.Set
 	// UncheckedAtStop holds the blocks that the check has yet to read, or is nil. It is set before NoteCleanStop.
@@ -53,7 +53,6 @@ func (s CleanStop) getTokenAt(position writelog.Position) string {
 func (m *Monitor) NoteLoaded(stored CleanStop, position writelog.Position) {
 	token := stored.getTokenAt(position)
 	isUnchanged := token != "" && token == m.Opened.ChangeToken
-	m.hasChangedFile = token != "" && m.Opened.ChangeToken != "" && !isUnchanged && !m.Opened.IsDevice // A device's token changes with each boot.
 	isPartial := len(stored.UncheckedBlocks) > 0
 	m.isUncheckedAtOpen, m.resumedBlocks = (!isUnchanged || isPartial) && !faultpoint.IsActive("skip-image-check"), nil
 	if blocks, err := rangeset.Decode(stored.UncheckedBlocks); isUnchanged && isPartial && err == nil {
@@ -63,9 +62,6 @@ func (m *Monitor) NoteLoaded(stored CleanStop, position writelog.Position) {
 
 // GetResumedBlocks returns the blocks that the previous process has left unchecked in an image that is unchanged since, or nil.
 func (m *Monitor) GetResumedBlocks() *rangeset.Set { return m.resumedBlocks }
-
-// HasChangedFile reports that the image is a file whose change token differs from that of the clean stop, which no reboot explains.
-func (m *Monitor) HasChangedFile() bool { return m.hasChangedFile }
 
 // IsUncheckedAtOpen reports that the image may have changed while it was closed, or that its check had not finished.
 func (m *Monitor) IsUncheckedAtOpen() bool { return m.isUncheckedAtOpen }

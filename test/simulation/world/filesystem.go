@@ -157,7 +157,7 @@ func (d *Disk) Stat(path string) (store.Info, error) {
 	info := store.Info{Identity: fmt.Sprint("inode:", node.number), Size: node.size, AllocatedBytes: int64(len(node.blocks)) * block.Size}
 	info.Instance, info.ChangeToken = info.Identity, fmt.Sprint(info.Identity, ",change:", node.changeNumber)
 	if d.HasSeparateImages {
-		info.Medium = d.host.BootID()
+		info.Medium = "boot:" + d.host.BootID()
 	}
 	return info, nil
 }

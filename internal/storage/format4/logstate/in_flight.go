@@ -18,17 +18,3 @@ func (s *State) HasRepairInFlight(position writelog.Position) bool {
 		return r.state == inFlight && r.flags&writelog.Repair != 0 && r.position <= position
 	})
 }
-
-type writeWatch struct {
-	blocks    rangeset.Range
-	isWritten bool
-}
-
-// WatchWrites runs read, which may suspend its task, and reports whether a write to blocks was in flight at any time during it.
-func (s *State) WatchWrites(blocks rangeset.Range, read func()) (isWritten bool) {
-	watch := &writeWatch{blocks, s.OverlapsInFlight(blocks)}
-	s.watches = append(s.watches, watch)
-	read()
-	s.watches = slices.DeleteFunc(s.watches, func(other *writeWatch) bool { return other == watch })
-	return watch.isWritten
-}

@@ -40,13 +40,9 @@ type recordQueue struct {
 	records         fifo.Queue[record]
 	sums            fifo.Queue[checksum.Sum]
 	droppedSumCount uint64
-	watches         []*writeWatch
 }
 
 func (q *recordQueue) addRecord(write *writelog.Entry) {
-	for _, watch := range q.watches {
-		watch.isWritten = watch.isWritten || watch.blocks.Overlaps(write.Blocks)
-	}
 	q.records.Push(record{
 		position: write.Position, first: uint32(write.Blocks.First), count: uint32(write.Blocks.Count),
 		firstSum: q.droppedSumCount + uint64(q.sums.Len()), sumCount: uint8(len(write.Sums)), flags: write.Flags,

@@ -11,7 +11,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/format4/blockset"
 	"twindisk/internal/storage/format4/writelog"
-	"twindisk/internal/storage/imagecheck"
 )
 
 // Each test here fails without one condition under which a replica distrusts itself.
@@ -41,12 +40,7 @@ func TestLostMetadataProvesNoImage(t *testing.T) {
 	f.host.PowerOff()
 	damageBoth(stateSuffix, f.disk.RemoveFile)
 	f.load(0)
-	require.Equal(t, imagecheck.Unproven, f.compareImage())
 	require.True(t, f.replica.ImageCheck.IsUncheckedAtOpen())
-	f.requireSuccess(func(current *task.Task) error {
-		require.Equal(t, imagecheck.Unproven, f.replica.CompareNewestWrites(current))
-		return nil
-	})
 }
 
 // Only missing state files, an empty log and no known offset together show that the creation was interrupted.

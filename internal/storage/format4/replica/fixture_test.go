@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,7 +23,6 @@ import (
 	"twindisk/internal/storage/format4/logstate"
 	"twindisk/internal/storage/format4/recovery"
 	"twindisk/internal/storage/format4/writelog"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
@@ -121,14 +119,6 @@ func (f *fixture) startProcess() {
 func (f *fixture) load(minOffset writelog.Offset) {
 	f.startProcess()
 	f.requireSuccess(func(t *task.Task) error { return f.replica.Load(t, testBlockCount*block.Size, minOffset) })
-}
-
-func (f *fixture) compareImage() (match imagecheck.Match) {
-	f.requireSuccess(func(t *task.Task) error {
-		match = f.replica.CompareImage(t, new(atomic.Int64))
-		return nil
-	})
-	return match
 }
 
 func (f *fixture) recover() {

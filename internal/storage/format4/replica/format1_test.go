@@ -16,7 +16,6 @@ import (
 	"twindisk/internal/storage/format4/blockset"
 	"twindisk/internal/storage/format4/logstate"
 	"twindisk/internal/storage/format4/statefile"
-	"twindisk/internal/storage/imagecheck"
 )
 
 // The blocks of the volume of format 1. Each has the content of stamp 1, and its checksum.
@@ -89,9 +88,6 @@ func TestUpgradeSurvivesPowerLossAtAnyPoint(t *testing.T) {
 		f := newEmptyFixture(t, 1)
 		f.createFormat1()
 		f.load(0)
-		if eventCount == 0 {
-			require.Equal(t, imagecheck.Unproven, f.compareImage(), "no block differs, but intentBlock has no checksum")
-		}
 		f.start(func(t *task.Task) { isFinished = f.replica.Recover(t, false) == nil })
 		end := f.EventCount() + eventCount
 		f.waitUntil(func() bool { return isFinished || f.EventCount() >= end })

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"fmt"
-	"sync/atomic"
-
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
@@ -35,53 +32,9 @@ func (r *Replica) ListNewestWrites() []int64 { return r.state.ListNewestWrites(r
 
 func (r *Replica) getImageSource() *imagecheck.Source {
 	return &imagecheck.Source{
-		Blocks: r.GetBlocks(), State: &r.state, MapImage: r.mapImage, MapData: r.MapData, HasPayload: r.image.HasPayload, HasRebooted: !r.loaded.hasTail,
+		Blocks: r.GetBlocks(), State: &r.state, MapImage: r.mapImage, HasPayload: r.image.HasPayload,
 		Examine: func(t *task.Task, blocks rangeset.Range, buffer []byte) []recovery.Copy {
 			return r.describeBlocks(t, blocks, buffer, 0, false, &Examination{})
 		},
 	}
-}
-
-// CompareImage follows Load, and is imagecheck.CompareAll for an image of full size.
-func (r *Replica) CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match {
-	if r.loaded.loss != nil {
-		return imagecheck.Unproven
-	}
-	return imagecheck.CompareAll(t, r.getImageSource(), doneBytes)
-}
-
-// CompareNewestWrites follows Load, and is imagecheck.CompareNewestWrites.
-func (r *Replica) CompareNewestWrites(t *task.Task) imagecheck.Match {
-	if r.loaded.loss != nil {
-		return imagecheck.Unproven
-	}
-	return imagecheck.CompareNewestWrites(t, r.getImageSource())
-}
-
-// CountSettledWrites follows Load, and is imagecheck.CountSettledWrites.
-func (r *Replica) CountSettledWrites(t *task.Task) (heldCount, dataCount int) {
-	if r.loaded.loss != nil {
-		return 0, 0
-	}
-	return imagecheck.CountSettledWrites(t, r.getImageSource())
-}
-
-// ConfirmImage follows Load, and is imagecheck.ConfirmImage unless the image's change token confirms it.
-func (r *Replica) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64, keep imagecheck.KeepFunc) error {
-	switch {
-	case r.loaded.loss != nil && r.loaded.isLogRolledBack && change == imagecheck.RestoredFile: // The table is open, and may lack the image's blocks.
-	case r.loaded.loss != nil && r.state.Table != nil && imagecheck.MayHoldVolume(t, r.getImageSource(), doneBytes):
-		return imagecheck.ErrUnusableLog
-	case r.loaded.loss != nil && r.loaded.isLogRolledBack:
-		return fmt.Errorf("%w; %w", imagecheck.ErrUnrelated, imagecheck.ErrLaterChecksums)
-	case r.loaded.loss != nil:
-		return imagecheck.ErrNoChecksums
-	case !r.ImageCheck.IsUncheckedAtOpen():
-		return nil
-	}
-	err := imagecheck.ConfirmImage(t, r.getImageSource(), change, doneBytes, keep)
-	if err != nil && r.loaded.isLogRolledBack {
-		return fmt.Errorf("%w; %w", err, imagecheck.ErrLaterChecksums)
-	}
-	return err
 }

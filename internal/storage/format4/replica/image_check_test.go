@@ -10,8 +10,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/format4/logstate"
-	"twindisk/internal/storage/format4/writelog"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/test/simulation/world"
 )
 
@@ -74,43 +72,6 @@ func TestMismatchIsAnnouncedOnceUntilBlockIsGood(t *testing.T) {
 	}
 }
 
-func TestComparisonReadsEveryBlock(t *testing.T) {
-	const farIndex = 3 * logstate.RegionBlocks
-	for name, test := range map[string]struct {
-		change   func(disk *world.Disk)
-		expected imagecheck.Match
-	}{
-		"copy":             {func(*world.Disk) {}, imagecheck.Matches},
-		"blank":            {func(disk *world.Disk) { disk.ZeroFile(testPaths.Image) }, imagecheck.Stale},
-		"data in a hole":   {func(disk *world.Disk) { disk.SetBlock(testPaths.Image, farIndex, []byte{1}) }, imagecheck.Differs},
-		"unreadable block": {func(disk *world.Disk) { disk.MarkUnreadable(testPaths.Image, 2) }, imagecheck.Unproven},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f, _, _ := newFixtureWithBackup(t)
-			test.change(f.disk)
-			f.load(0)
-			require.Equal(t, test.expected, f.compareImage())
-		})
-	}
-	f := newFixture(t)
-	f.load(0)
-	require.Equal(t, imagecheck.Empty, f.compareImage())
-}
-
-func TestImageThatDiffersInManyWrittenBlocksIsNotStale(t *testing.T) {
-	f := newFixture(t)
-	f.requireSuccess(func(t *task.Task) (err error) {
-		for first := int64(0); first <= imagecheck.MaxStaleCount && err == nil; first += writelog.MaxSumCount {
-			err = f.applyWrite(t, rangeset.Range{First: first, Count: writelog.MaxSumCount}, 1, 0)
-		}
-		return err
-	})
-	f.requireSuccess(f.applyCheckpoint)
-	f.disk.ZeroFile(testPaths.Image)
-	f.load(0)
-	require.Equal(t, imagecheck.Differs, f.compareImage())
-}
-
 func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {
 	const writeCount, writeBlockCount = 900, 32
 	f := newFixture(t)
@@ -128,18 +89,4 @@ func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {
 	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, ReadErrorRate: 1}
 	f.recover()
 	require.True(t, f.replica.ImageCheck.IsUncheckedAtOpen())
-}
-
-func TestPayloadsDoNotMakeBlankImagePassForBackup(t *testing.T) {
-	f := newSoleFixture(t)
-	for index := range int64(8) {
-		f.writeAlone(getBlock(index))
-	}
-	f.host.PowerOff()
-	f.disk.ZeroFile(testPaths.Image)
-	f.load(0)
-	f.requireSuccess(func(running *task.Task) error {
-		require.Equal(t, imagecheck.Differs, f.replica.CompareNewestWrites(running))
-		return nil
-	})
 }

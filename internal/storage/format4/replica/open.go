@@ -21,7 +21,7 @@ import (
 
 // loadResult is what Load passes to Recover.
 type loadResult struct {
-	hasTail, needsSnapshot, isFormat1, isLogRolledBack bool
+	hasTail, needsSnapshot, isFormat1 bool
 	// missedGrowth holds the blocks that the volume has gained since the snapshot.
 	missedGrowth rangeset.Range
 	// loss is why the metadata is unusable, and minOffset then bounds the offsets of the lost log.
@@ -36,8 +36,6 @@ type loadResult struct {
 	// image and lostStateCheckpoint are those of the snapshot.
 	image               statefile.ImageLocation
 	lostStateCheckpoint uint64
-	// earlierSums is empty unless isLogRolledBack.
-	earlierSums imagecheck.EarlierSums
 }
 
 // Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset.
@@ -99,15 +97,13 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	if err := r.openTable(s.Summary); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	r.state.WriteSamples.RestoreIntervals(s.WriteSamples)
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
 	r.loaded.isFirstSnapshot = isFirstSnapshot(s, r.loaded.minOffset)
-	if r.loaded.isLogRolledBack = recovered.IsRolledBack; recovered.IsRolledBack {
+	if recovered.IsRolledBack {
 		// The tail has repaired the log. An image that was restored with it is unchecked.
 		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
-		r.sampleEarlierSums(t, s.Entries, recovered.Entries)
 	}
 	if recovered.ReadErr != nil {
 		return fmt.Errorf("read %s: %w", r.paths.MetadataPrefix+logSuffix, recovered.ReadErr)

@@ -16,7 +16,6 @@ import (
 	"twindisk/internal/storage/format4/logstate"
 	"twindisk/internal/storage/format4/statefile"
 	"twindisk/internal/storage/format4/writelog"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
@@ -44,7 +43,6 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 				f.host.PowerOff()
 				damage(f.disk, backup)
 				f.load(f.replica.GetLogOffset())
-				require.Equal(t, imagecheck.Matches, f.compareImage())
 				f.recover()
 				require.Equal(t, Health{}, f.replica.GetHealth())
 				require.Equal(t, sum, f.examine(1).Stored)

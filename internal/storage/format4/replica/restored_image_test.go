@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
-	"twindisk/internal/storage/imagecheck"
 )
 
 // rebootWithBlankImage replaces the image by a blank one, which the catalog recognizes as another file.
@@ -54,30 +52,4 @@ func TestAcceptedSubstituteGetsPayloadsAndReleasesThem(t *testing.T) {
 	f.RunFor(time.Second)
 	f.requireInImage(1, stamp)
 	require.Empty(t, f.replica.image.ListPayloads())
-}
-
-func TestOnlyRebootExplainsUnlistedWritesInMarkedRegion(t *testing.T) {
-	const unlistedBlockCount = 64
-	for name, hasRebooted := range map[string]bool{"reboot": true, "crash": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			f.writeDurably(1)
-			if hasRebooted {
-				f.host.PowerOff()
-			}
-			for index := range int64(unlistedBlockCount) {
-				f.disk.SetBlock(testPaths.Image, index, makeContent(99, 1))
-			}
-			f.load(0)
-			keep := func(*task.Task, []divergence.Content) (bool, error) { return true, nil }
-			err := f.run(func(t *task.Task) error {
-				return f.replica.ConfirmImage(t, imagecheck.OtherMedium, new(atomic.Int64), keep)
-			})
-			if hasRebooted {
-				require.NoError(t, err)
-			} else {
-				require.ErrorContains(t, err, "none of its data matches")
-			}
-		})
-	}
 }

@@ -115,9 +115,6 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *statefi
 		Image: r.getImageLocation(), SavedBlocks: r.image.ListSaved(), UncheckedBlocks: r.ImageCheck.GetUncheckedBlocks(),
 		LostStateCheckpoint: r.image.GetLostStateCheckpoint(), UnkeptBlocks: r.image.ListUnkept(),
 	}
-	if s.ChangeToken != "" {
-		s.WriteSamples = r.state.WriteSamples.ListIntervals()
-	}
 	s.State.CopyFrom(&r.state)
 	s.CaptureLegacySums(&r.state)
 	s.CaptureUninitialized(&r.state)

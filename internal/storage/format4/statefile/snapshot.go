@@ -55,8 +55,6 @@ type Snapshot struct {
 	ChangeToken string `json:"change_token,omitempty"`
 	// UncheckedBlocks encodes the blocks that the image check had yet to read at that stop, unless there were none.
 	UncheckedBlocks []byte `json:"unchecked_blocks,omitempty"`
-	// WriteSamples is logstate.WriteSamples.ListIntervals at that stop.
-	WriteSamples [][]int64 `json:"write_samples,omitempty"`
 	// LegacySums and UnconfirmedSums encode the sets of logstate.State, unless those are empty.
 	LegacySums      []byte `json:"legacy_sums,omitempty"`
 	UnconfirmedSums []byte `json:"unconfirmed_sums,omitempty"`
