@@ -46,3 +46,4 @@ Each runs the command, and keeps its check of the data.
 - `TestStatusNamesEveryRefusedImageAtOnce` replaces the images by copies, since a node's own images are no longer refused after a reboot.
 - The step `held write` of the block histories no longer holds the writes of a stopped node, whose next process would hang. That failed other seeds on 0.4.0 too.
 - `TestPartitionOverlapsOnlyItsDisk` is a part of `TestOverlapsOfPartitionsAndStackedDevices`.
+- The script of L127 accepts the image that returns. It still fails for its own reason, and its control passes.

@@ -61,6 +61,7 @@ def run_scenario():
     clear_run_directory(pair.a)
     shutil.rmtree(volume_directory)
     os.rename(volume_directory + ".unmounted", volume_directory)
+    pair.a.run_command("volume", "accept-image", pair.a.get_image_path("vm"))
     pair.a.start_process()
     primary = pair.wait_in_sync()
     if not poll_until(lambda: read_content(primary) == make_content("new"), 10):
