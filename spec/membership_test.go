@@ -8,21 +8,27 @@ func TestMembership(t *testing.T) {
 		oneWriter          = property{"has_one_writer", "PROPERTY=1"}
 		acknowledgedWrites = property{"acknowledged_writes_survive", "PROPERTY=2"}
 		progress           = property{"recovers_without_operator", "PROPERTY=3"}
+		consentToDiscard   = property{"discard_needs_rejoin", "PROPERTY=5"}
 		consistentNodes    = property{"listed_nodes_are_consistent", "PROPERTY=4"}
 	)
 	const (
-		nodeFaults  = "CRASH REBOOT CACHES SWITCHOVER"
-		witnessLoss = "WITNESS_RESTORE WITNESS_WIPE"
-		soleClone   = "CLONE STAY_DEGRADED"
-		wipedClone  = "CLONE ONE_WITNESS_WIPE"
+		nodeFaults   = "CRASH REBOOT CACHES SWITCHOVER"
+		witnessLoss  = "WITNESS_RESTORE WITNESS_WIPE"
+		soleClone    = "CLONE STAY_DEGRADED"
+		wipedClone   = "CLONE ONE_WITNESS_WIPE"
+		soleRestore  = "SOLE_RESTORE DISK_RESTORE STAY_DEGRADED WITNESS_WIPE WITNESS_RESTART"
+		confirmation = "WITNESS_RESTART CONFIRM_WITNESS"
 	)
 	membership := model{
 		directory: "membership",
 		configurations: []string{
 			nodeFaults + " WITNESS_RESTART WITNESS_WIPE PROGRESS", witnessLoss + " SWITCHOVER PROGRESS", "DISK_RESTORE", "CLONE",
 			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone, "WITHDRAWAL CRASH SWITCHOVER WITNESS_RESTART PROGRESS", "WITHDRAWAL REBOOT CACHES",
+			soleRestore, confirmation + " HOST_CHANGE REBOOT CACHES PROGRESS",
+			"FORCE CRASH REBOOT", "FORCE WITNESS_WIPE",
 		},
 		largeConfigurations: []string{
+			"FORCE WITNESS_RESTORE", "FORCE WITNESS_WIPE CRASH REBOOT CACHES", "FORCE WITNESS_WIPE RESYNC_STEPS",
 			nodeFaults + " WITNESS_RESTART PROGRESS " + witnessLoss,
 			nodeFaults + " WITNESS_RESTART DISK_RESTORE",
 			"CLONE CRASH CLEAN_STOP WITNESS_RESTART",
@@ -36,6 +42,12 @@ func TestMembership(t *testing.T) {
 			wipedClone + " SWITCHOVER PROPERTY=1",
 			"CLONE ONE_WITNESS_RESTORE PROPERTY=1",
 			wipedClone + " IN_SYNC_WRITES",
+			confirmation + " CLONE CRASH CLEAN_STOP",
+			confirmation + " DISK_RESTORE " + nodeFaults,
+			confirmation + " HOST_CHANGE WITHDRAWAL REBOOT CACHES SWITCHOVER " + witnessLoss,
+			confirmation + " EXPOSED_RESTORE ONE_WITNESS_WIPE",
+			confirmation + " HOST_CHANGE WITNESS_WIPE PROGRESS " + nodeFaults,
+			"HOST_CHANGE CLONE",
 		},
 		switches: map[string]counterexample{
 			"NO_READ_LEASE_WAIT":                   {"", oneWriter},
@@ -74,8 +86,17 @@ func TestMembership(t *testing.T) {
 			"NO_READMITTED_AUTHORITY":              {"RESYNC_STEPS", consistentNodes},
 			"STRICT_UNPUBLISHED_CHECKPOINT":        {"DISK_RESTORE STAY_DEGRADED", acknowledgedWrites},
 			"NO_UNEXPIRED_LEASE":                   {wipedClone, oneWriter},
+			"NO_TRUE_CONFIRMATION":                 {confirmation + " WITNESS_RESTORE", acknowledgedWrites},
+			"NO_WAIT_FOR_LOST_RECORD":              {soleRestore, acknowledgedWrites},
+			"NO_WRITE_BACK_MARK":                   {soleRestore, acknowledgedWrites},
 			"NO_REQUIRED_TERM":                     {wipedClone, oneWriter},
 			"NO_TERM_STEP":                         {wipedClone + " IN_SYNC_WRITES", acknowledgedWrites},
+			"NO_LEASE_WAIT_FOR_PROMOTION":          {"FORCE", oneWriter},
+			"NO_PROMOTION_WAIT_IN_NEW_INCARNATION": {"FORCE WITNESS_WIPE", oneWriter},
+			"NO_UNFINISHED_PROMOTION":              {"FORCE", acknowledgedWrites},
+			"NO_FORCED_TERM_STEP":                  {"FORCE WITNESS_WIPE", acknowledgedWrites},
+			"NO_RIVAL_CHECK":                       {"FORCE WITNESS_WIPE", acknowledgedWrites},
+			"NO_DIVERGENCE":                        {"FORCE", consentToDiscard},
 			"STRICT_COPY_AND_WITNESS_LOSS":         {"DISK_RESTORE WITNESS_WIPE", acknowledgedWrites},
 		},
 		largeSwitches: map[string]counterexample{"NO_CONFIRMED_TERM": {"EXPOSED_RESTORE " + witnessLoss, acknowledgedWrites}},

@@ -119,6 +119,7 @@ func TestCommands(t *testing.T) {
 		{line: "promote --force", input: "no\n", output: `not confirmed`, exitCode: 2},
 		{line: "promote --force", input: "yes\n", status: degraded, output: `node b is down`, calls: "ForcePromote"},
 		{line: "rejoin --yes", output: `requires --discard-local-writes`, exitCode: 2},
+		{line: "rejoin", output: `nothing changed.*requires --discard-local-writes`, exitCode: 2},
 		{line: "rejoin --discard-local-writes --yes", output: `is lost`, calls: "DiscardLocalWrites"},
 	} {
 		t.Run(test.line, func(t *testing.T) {
@@ -165,7 +166,7 @@ func TestNodeCheckNamesUnusableFile(t *testing.T) {
 	}{
 		{string(original) + "on_promote = ['true']", "are valid", 0},
 		{string(original) + "on_demote = ['./missing']", "on_demote: ", exitError},
-		{string(original) + "witness.tls = {ca = 'x', certificate = 'x', key = 'x'}", "witness.tls: ", exitError},
+		{string(original) + "witness.tls = {ca = 'x', certificate = 'x', key = 'x'}", "external etcd clusters are not supported", exitError},
 		{strings.Replace(string(original), `node = "a"`, `node = "b"`, 1), "not valid for node b", exitError},
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(test.text), 0o600))

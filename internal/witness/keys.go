@@ -12,22 +12,26 @@ import (
 // IncarnationKey holds the witness's incarnation ID, as plain text. Every pair may read it.
 const IncarnationKey = "/twindisk/incarnation"
 
+// EndedIncarnationPrefix precedes each ID that IncarnationKey has held in this database. The values are empty.
+const EndedIncarnationPrefix = "/twindisk/ended-incarnations/"
+
 // A pair's keys, below /twindisk/pairs/PAIR/.
 const (
-	fleetPrefix   = "/twindisk/pairs/"
-	statePrefix   = "state/"
-	statusPrefix  = "status/"
-	recordKey     = statePrefix + "record"
-	leaseKey      = statePrefix + "lease"
-	restoreKey    = statePrefix + "restore"
-	registeredKey = "registered"
+	fleetPrefix     = "/twindisk/pairs/"
+	statePrefix     = "state/"
+	statusPrefix    = "status/"
+	recordKey       = statePrefix + "record"
+	leaseKey        = statePrefix + "lease"
+	positionKey     = statePrefix + "position"
+	confirmationKey = statePrefix + "confirmation"
+	registeredKey   = "registered"
 )
 
 // removedValue replaces the empty value of registeredKey until the pair is registered again.
 const removedValue = "removed"
 
 // recordVersion is the version of a stored record, and valueVersion that of every other value.
-const recordVersion, valueVersion = 2, 1
+const recordVersion, valueVersion = 3, 1
 
 // formatPairPrefix ends with a slash, so that the prefix of pair1 excludes pair10.
 func formatPairPrefix(pair string) string { return fleetPrefix + pair + "/" }
@@ -41,7 +45,7 @@ func IsNodeKey(pair, key string) bool {
 	isKeyOf := func(node block.NodeID) bool {
 		return name == formatCheckpointKey(node) || name == formatStatusKey(node) || name == formatVolumesKey(node)
 	}
-	return hasPrefix && (name == recordKey || name == leaseKey || name == restoreKey || isKeyOf(block.NodeA) || isKeyOf(block.NodeB))
+	return hasPrefix && (name == recordKey || name == leaseKey || isKeyOf(block.NodeA) || isKeyOf(block.NodeB))
 }
 
 func formatCheckpointKey(node block.NodeID) string {
@@ -80,15 +84,17 @@ func decodeVersion[T any](version int, key string, encoded []byte) (T, error) {
 	return stored.Value, nil
 }
 
-// decodeRecord also migrates a record of version 1.
+// decodeRecord also migrates a record of version 1, and one of version 2, which lacks Hosts.
 func decodeRecord(key string, encoded []byte) (membership.Record, error) {
 	record, err := decodeVersion[membership.Record](recordVersion, key, encoded)
 	if err != nil {
-		old, oldErr := decodeVersion[membership.Format1Record](1, key, encoded)
-		if oldErr != nil {
+		if second, secondErr := decodeVersion[membership.Record](2, key, encoded); secondErr == nil {
+			record = second
+		} else if first, firstErr := decodeVersion[membership.Format1Record](1, key, encoded); firstErr == nil {
+			record = first.Migrate()
+		} else {
 			return record, err
 		}
-		record = old.Migrate()
 	}
 	if record.Term == 0 {
 		return record, fmt.Errorf("witness key %q holds a record without a term", key)

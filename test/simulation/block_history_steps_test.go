@@ -51,6 +51,8 @@ func (h *blockHistory) runPairStep(action string) {
 		h.writeAndFlush(h.listWrittenColdBlocks()...)
 	case "read":
 		h.read()
+	case "resync":
+		h.awaitInSync()
 	case "verify":
 		h.awaitAttachment()
 		h.runVerify()
@@ -204,7 +206,9 @@ func (h *blockHistory) newWrite(op block.Op, blockCount int64) *block.Request {
 func (h *blockHistory) holdWrite(ids []block.NodeID) {
 	h.awaitAttachment()
 	for _, id := range ids {
-		h.Hosts[id].Disk.HoldWrites(getImagePath(h.block.volume))
+		if h.isRunning(id) { // Otherwise the next process would hang.
+			h.Hosts[id].Disk.HoldWrites(getImagePath(h.block.volume))
+		}
 	}
 	h.submitRequest(h.newWrite(block.OpWrite, largeAreaBlocks), func() {})
 	h.RunFor(commitTime)

@@ -3,16 +3,17 @@
 //	load.go       read the stored catalog, and open its volumes
 //	change.go     the operator's commands, on the primary
 //	protocol.go   the calls to the secondary, and the merge at each connection
-//	merge.go      the rules of that merge, as a pure function
+//	merge.go      select the catalog that wins that merge, as a pure function
+//	rejoin.go     find the images that a rejoin would overwrite or set aside
 //	converge.go   create and resize local volumes
-//	unlisted_files.go tell a copy of a volume from the files of an unfinished creation
+//	unfinished.go tell a copy of a volume from the files of an unfinished creation
 //	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
 //	deletion.go   delete local volumes
-//	unlisted_deletion.go find the files of a deleted volume whose creation was interrupted
-//	image.go      find each image by its identity, and refuse a foreign one
-//	medium.go     refuse another disk that has an image's identity
+//	image.go      find each image by its identity
+//	ownership.go  refuse a foreign image
+//	overlap.go    refuse an image that shares bytes with another
 //	origin.go     notice that an adoption has lost its image
-//	image_read.go show the progress of reading such an image
+//	image_read.go show the progress of reading a blank image
 //	access.go     check the images without opening them
 //	space.go      refuse a thick volume that does not fit
 //
@@ -26,9 +27,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync/atomic"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
@@ -38,7 +37,6 @@ import (
 	"twindisk/internal/storage/format4/logstate"
 	replicas "twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/format4/statefile"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/metadata"
 )
 
@@ -59,18 +57,16 @@ type Volume interface {
 	HasAdoptedContent(t *task.Task, size int64) bool
 	// IsUnused follows OpenReplica, and reports that the metadata has no history beyond a whole or interrupted CreateReplica.
 	IsUnused(t *task.Task) bool
+	// IsNeverCopied follows OpenReplica, and reports that the first copy of the volume is unfinished.
+	IsNeverCopied(t *task.Task) bool
 	// GetStage follows OpenReplica, and says whether the node has ever published the volume as a finished one.
 	GetStage(t *task.Task) logstate.Stage
 	// RunOnImage runs op, which must not change the image.
 	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
 	IsOffline() bool
-	// CompareImage follows OpenReplica, and reads the image until it is known to differ. It stores its position in doneBytes.
-	CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match
-	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
-	CompareNewestWrites(t *task.Task) imagecheck.Match
-	// ConfirmImage follows OpenReplica, and returns an error if the image's content may be another disk's. It stores its position in doneBytes.
-	ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error
+	// IsIncomplete reports that the node has not finished its first copy of the volume.
+	IsIncomplete() bool
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.
@@ -101,12 +97,6 @@ type Owner interface {
 	GetTerm() uint64
 	// GetRecord returns the node's membership record. holdsLease means that the witness has confirmed it, and that it lists only this node.
 	GetRecord() (record membership.Record, holdsLease bool)
-	// IsPromoted reports that the node was promoted by force, and that its peer has not finished its rejoin.
-	IsPromoted() bool
-	// HasUnexaminedImages is membership.State.HasUnexaminedImages.
-	HasUnexaminedImages() bool
-	// RequireRejoin reports that such a node has found data of a volume. It then waits for an operator.
-	RequireRejoin()
 	// GetConnection returns the connection to the peer, or nil.
 	GetConnection() *peer.Connection
 	// FinishChange follows a command's change on this node and on a connected peer.
@@ -147,7 +137,7 @@ type Catalog struct {
 	// distrust is why file may lack changes that this node had stored. It keeps the stored file unchanged.
 	distrust error
 	volumes  map[uint64]Volume
-	// abandoned holds the volumes that were created and closed again, which the stored file may list, and the returning ones that were refused.
+	// abandoned holds the volumes that were created and closed again, which the stored file may list.
 	abandoned map[uint64]Entry
 	// hasMissingImage means that distrust is the result of AwaitPeer.
 	hasMissingImage bool
@@ -155,13 +145,9 @@ type Catalog struct {
 	isSoleReplica bool
 	// peerCurrentIDs is applyRequest.CurrentIDs while that request is applied.
 	peerCurrentIDs []uint64
-	// returningSpaceErrors is the result of checkReturningVolumes for the latest merge.
-	returningSpaceErrors map[uint64]error
 	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
 	mergeErr error
-	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.
-	isCopiedStore bool
-	reads         []*imageRead
+	reads    []*imageRead
 	// usedAcceptances holds the paths of the markers that are yet to be removed.
 	usedAcceptances []string
 	// peerRemovals holds the names of the deleted volumes whose files the peer could not remove.
@@ -205,17 +191,6 @@ func (c *Catalog) ListDeletedIDs() (ids []uint64) {
 	return ids
 }
 
-// ListRefusedNames returns the sorted names of the peer's volumes that this node could not create. Delete accepts them.
-func (c *Catalog) ListRefusedNames() (names []string) {
-	for _, entry := range c.abandoned {
-		if entry.ReadySize > 0 {
-			names = append(names, entry.Name)
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
 // IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
 // serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.
 func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
@@ -232,7 +207,7 @@ func (c *Catalog) ListProblems() (problems []string) {
 		return problems
 	}
 	if c.hasMissingImage {
-		return append(problems, fmt.Sprintf("this node has opened no volume (%v): it rejoins once the image is back, or the primary has deleted that volume", c.distrust))
+		return append(problems, fmt.Sprintf("this node has opened no volume (%v): it rejoins once the image is back or accepted, or the primary has deleted that volume", c.distrust))
 	}
 	return append(problems, fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
 		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath()))

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/format4/logstate"
 	replicas "twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
@@ -230,9 +228,6 @@ func getStatePath(id uint64) string { return fmt.Sprintf("/metadata/volumes/%x.s
 
 func (n *node) ListMetadataPaths(id uint64) []string { return []string{getStatePath(id)} }
 func (n *node) GetTerm() uint64                      { return n.term }
-func (n *node) IsPromoted() bool                     { return n.isPromoted }
-func (n *node) HasUnexaminedImages() bool            { return false }
-func (n *node) RequireRejoin()                       {}
 func (n *node) GetConnection() *peer.Connection      { return n.Connection() }
 func (n *node) FinishChange(t *task.Task) error      { return n.StoreSuperblock(t) }
 func (n *node) CheckVolumeHealth(*task.Task)         {}
@@ -264,14 +259,15 @@ func (n *node) OpenFiles(t *task.Task, entry Entry, image Image) (Volume, int64,
 
 // fakeVolume keeps a copy of its image's first block as its metadata.
 type fakeVolume struct {
-	node       *node
-	entry      Entry
-	image      Image
-	file       store.File
-	size       int64
-	isOutdated bool
-	content    replicas.Content
-	stage      logstate.Stage
+	node         *node
+	entry        Entry
+	image        Image
+	file         store.File
+	size         int64
+	isOutdated   bool
+	isIncomplete bool
+	content      replicas.Content
+	stage        logstate.Stage
 }
 
 func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content replicas.Content) error {
@@ -290,12 +286,6 @@ func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 	return nil
 }
 
-func (v *fakeVolume) CompareNewestWrites(t *task.Task) imagecheck.Match {
-	return v.CompareImage(t, nil)
-}
-
-func (v *fakeVolume) ConfirmImage(*task.Task, imagecheck.Change, *atomic.Int64) error { return nil }
-
 func (v *fakeVolume) GetInitializedSize(*task.Task) int64 { return 0 }
 
 func (v *fakeVolume) HasAdoptedContent(*task.Task, int64) bool { return false }
@@ -306,19 +296,13 @@ func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 
 func (v *fakeVolume) IsUnused(*task.Task) bool { return false }
 
+func (v *fakeVolume) IsNeverCopied(*task.Task) bool { return false }
+
 func (v *fakeVolume) GetStage(*task.Task) logstate.Stage { return v.stage }
 
 func (v *fakeVolume) IsOffline() bool { return false }
 
-func (v *fakeVolume) CompareImage(*task.Task, *atomic.Int64) imagecheck.Match {
-	switch expected := v.node.readText(getStatePath(v.entry.ID)); expected {
-	case "":
-		return imagecheck.Unproven
-	case v.node.readText(v.image.Path):
-		return imagecheck.Matches
-	}
-	return imagecheck.Differs
-}
+func (v *fakeVolume) IsIncomplete() bool { return v.isIncomplete }
 
 func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
 	err := metadata.RunOp(t, v.file, &store.Op{Kind: store.Extend, Length: size})
@@ -358,4 +342,14 @@ func (v *fakeVolume) CloseReplica(*task.Task) error {
 	return v.file.Close()
 }
 
-func (n *node) GetRecord() (record membership.Record, holdsLease bool) { return n.record, n.holdsLease }
+func (n *node) GetRecord() (record membership.Record, holdsLease bool) {
+	record = n.record
+	record.Term, record.IsForced = n.term, n.isPromoted
+	return record, n.holdsLease
+}
+
+// requireKeptImage requires that the image of the former volume with entry is set aside, and holds its name.
+func (n *node) requireKeptImage(entry Entry) {
+	n.Helper()
+	require.Equal(n, entry.Name, n.readText(fmt.Sprintf("%s.%016x.kept", getImagePath(entry.Name), entry.ID)))
+}

@@ -1,9 +1,7 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
-	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -18,10 +16,9 @@ type Hello struct {
 	LastPeer LastPeer     `json:"last_peer"`
 	// IsServing means that the membership let the node serve.
 	IsServing bool `json:"is_serving"`
-	// History is ahead of that in State.
-	History History `json:"history"`
-	// HasPeerMoved means that the node has rebooted without a clean stop, and now dials its peer at another address.
-	HasPeerMoved bool `json:"has_peer_moved,omitzero"`
+	// PeerAddress and HardwareID are those of the Config.
+	PeerAddress string `json:"peer_address"`
+	HardwareID  string `json:"hardware_id"`
 	// IsExcluding means that the node is about to send an exclusion.
 	IsExcluding bool `json:"is_excluding"`
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
@@ -38,6 +35,18 @@ func (h *Hello) IsListed() bool { return h.State.Record.lists(h.Node, h.State.Di
 // isAuthority reports that the sender is listed, and knows of no write that its disk lacks.
 func (h *Hello) isAuthority() bool { return h.IsListed() && h.State.Defect == NoDefect }
 
+// DivergedError refuses a session because Node is Diverged.
+type DivergedError struct {
+	Node block.NodeID
+	// IsComparable means that the other node is listed alone, so a rejoin would copy its volumes.
+	IsComparable bool
+}
+
+func (e *DivergedError) Error() string {
+	return fmt.Sprintf("node %s may hold writes that the primary lacks: run `twindisk rejoin` there to list them, "+
+		"and `twindisk rejoin --discard-local-writes` to discard them", e.Node)
+}
+
 // Plan is how two connected nodes resume mirroring.
 type Plan struct {
 	// AwaitsNewTerm means that neither disk may change. The session only lets
@@ -48,24 +57,14 @@ type Plan struct {
 	IsAuthority [2]bool
 }
 
-// GetDatedHello returns the hello for the peer. Its History is dated now, since the process may have been paused after its latest step.
-func (m *Machine) GetDatedHello(now time.Duration) Hello {
-	hello := m.GetHello()
-	hello.History = m.exportHistory(now)
-	return hello
-}
-
-// GetHello returns this node's hello without a History.
+// GetHello returns this node's hello.
 func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
-		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(), HasPeerMoved: m.hasPeerMoved(),
+		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.derivePermission(&m.state, m.steppedAt).Serve,
+		PeerAddress: m.config.PeerAddress, HardwareID: m.config.HardwareID,
 	}
-}
-
-func (m *Machine) hasPeerMoved() bool {
-	return !m.isInstanceListed() && m.state.PeerAddress != "" && m.state.PeerAddress != m.config.PeerAddress
 }
 
 // checkHellos returns why the nodes, which have the same term, may not connect, or else whether they await a new term.
@@ -74,25 +73,19 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 	if record != hellos[block.NodeB].State.Record {
 		return false, fmt.Errorf("the nodes hold different records for term %d: run `twindisk promote --force` on the one to keep", record.Term)
 	}
-	// A pair that is in sync needs no witness, so nothing else would stop its copies. A degraded one has the lease.
-	if hellos[block.NodeA].HasPeerMoved && hellos[block.NodeB].HasPeerMoved && !record.Degraded && !faultpoint.IsActive("moved-pair-connects") {
-		return false, errors.New("both nodes have booted with another peer_address without a clean stop, so they may be copies of a running pair: " +
-			"stop them, restore the address of one, or run `twindisk promote --force` on one with the other stopped")
-	}
 	for _, hello := range hellos {
 		state, peer := hello.State, hellos[hello.Node.Peer()]
 		// Of the pending swaps, only the rejoin of the connected instance allows mirroring with either outcome.
 		hasConflictingSwap := state.Pending != NoSwap && (state.Pending != Rejoin || state.ProposedPeer != peer.Instance)
 		switch {
-		case state.Defect == Diverged && state.IsContested && !faultpoint.IsActive("discard-diverged-writes"):
-			return false, errContested
 		case state.Defect == Diverged && !faultpoint.IsActive("discard-diverged-writes"):
-			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
+			return false, &DivergedError{Node: hello.Node, IsComparable: record.Degraded && peer.isAuthority()}
 		case hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired:
 			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
 		case hello.MustReadWitness && !peer.State.provesPeerExcluded():
 			return false, fmt.Errorf("node %s has new or restored metadata, and must learn from the witness whether it has served alone: "+
-				"if the witness has restarted too, restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
+				"run `twindisk fleet confirm-witness` if the witness has only restarted, "+
+				"or else restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
 		case hasConflictingSwap:
 			awaitsNewTerm = true // A restored witness could still show the swap's record.
 		case hello.IsListed() && hello.Instance != record.Instances[hello.Node]:

@@ -5,19 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 
-	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/catalog"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/format4/logstate"
 	"twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/format4/writelog"
-	"twindisk/internal/storage/imagecheck"
 )
 
 // This file gives the catalog its access to a volume's files.
@@ -56,9 +52,6 @@ func (v *volume) getStoredLogOffset() writelog.Offset {
 func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content) error {
 	if content >= replica.NeedsResync && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
-		if v.pair.isPromoted() { // This node may have served the volume alone, and only the peer's copy is left.
-			v.pair.reportOutdatedVolume(v.entry)
-		}
 	}
 	v.pair.startGroupLog(t)
 	minOffset := v.getStoredLogOffset()
@@ -76,19 +69,18 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content
 	return v.pair.watchImage(t, v)
 }
 
-// reportOutdatedVolume reports that a volume returns after a forced promotion with content that may lack acknowledged writes.
-func (p *Pair) reportOutdatedVolume(entry catalog.Entry) {
-	p.reporter.AddReports([]divergence.Report{{
-		Volume: entry.Name, Length: entry.ReadySize, BlockCount: entry.ReadySize / block.Size, Time: p.options.WallClock(), Cause: divergence.AcceptedLoss,
-	}})
-}
-
 func (v *volume) AllocateImage(t *task.Task) error {
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Allocate(t, v.pair.isCancelled.Load) })
 }
 
 func (v *volume) CompleteImage(t *task.Task) error {
-	return v.pair.runOnVolume(t, v, v.Replica.CompleteImage)
+	state := v.pair.machine.GetState()
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error {
+		if state.Record.IsForced && !state.IsRolledBack {
+			v.Replica.ConfirmLog() // A rejoin discards no write of a kept image.
+		}
+		return v.Replica.CompleteImage(t)
+	})
 }
 
 func (v *volume) OpenReplica(t *task.Task, size int64) error {
@@ -112,6 +104,11 @@ func (v *volume) IsUnused(t *task.Task) (isUnused bool) {
 	return isUnused
 }
 
+func (v *volume) IsNeverCopied(t *task.Task) (isIncomplete bool) {
+	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { isIncomplete = v.Replica.IsIncomplete(); return nil })
+	return isIncomplete
+}
+
 func (v *volume) GetStage(t *task.Task) (stage logstate.Stage) {
 	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { stage = v.Replica.GetStage(); return nil })
 	return stage
@@ -119,39 +116,6 @@ func (v *volume) GetStage(t *task.Task) (stage logstate.Stage) {
 
 func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.RunOnImage(t, op) })
-}
-
-func (v *volume) CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match {
-	return v.runComparison(t, func(t *task.Task) imagecheck.Match { return v.Replica.CompareImage(t, doneBytes) })
-}
-
-func (v *volume) CompareNewestWrites(t *task.Task) imagecheck.Match {
-	return v.runComparison(t, v.Replica.CompareNewestWrites)
-}
-
-func (v *volume) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error {
-	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		if (change == imagecheck.OtherBoot || change == imagecheck.OtherMedium) && v.Replica.ImageCheck.HasChangedFile() {
-			change = imagecheck.ChangedFile
-		}
-		if change == imagecheck.RestoredFile && v.Replica.HoldsEarlierData(t) {
-			return nil
-		}
-		return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine)
-	})
-	if err == nil && change != imagecheck.OtherFile && change != imagecheck.RestoredFile { // Only a sample may have been read.
-		v.pair.history.region[0] = historyMayHaveClone
-	}
-	return err
-}
-
-func (v *volume) runComparison(t *task.Task, compare func(*task.Task) imagecheck.Match) imagecheck.Match {
-	var match imagecheck.Match
-	_ = v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		match = compare(t)
-		return nil
-	})
-	return match
 }
 
 func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {

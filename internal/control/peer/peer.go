@@ -46,6 +46,8 @@ type Hello struct {
 	Membership membership.Hello `json:"membership"`
 	// IsServing means that the sender serves guests.
 	IsServing bool `json:"is_serving,omitzero"`
+	// NeedsComparison means that the sender is diverged, and has yet to compare its images with the receiver's.
+	NeedsComparison bool `json:"needs_comparison,omitzero"`
 	// SyncedPositions holds, by volume ID, the position that the sender knows the receiver to have synced.
 	SyncedPositions map[uint64]uint64 `json:"synced_positions,omitzero"`
 	// Settings holds the configuration values that should be equal on both nodes.
@@ -77,8 +79,6 @@ type Health struct {
 type WriteHistory struct {
 	// IsKnown is indexed by node, and means that the sender can rule that out.
 	IsKnown [2]bool `json:"is_known"`
-	// MayHaveClone means that the sender has confirmed an image only by a sample, so IsKnown does not apply to it.
-	MayHaveClone bool `json:"may_have_clone,omitzero"`
 	// IsVerified means that the sender has found all images of both nodes good. It ends once IsKnown is set for both.
 	IsVerified bool `json:"is_verified,omitzero"`
 }

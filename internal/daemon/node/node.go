@@ -213,7 +213,8 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	options = pair.Options{
-		PairName: settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
+		HardwareID: readHardwareID(),
+		PairName:   settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
 		HasQuorumHook: len(settings.OnQuorum) > 0,
 		RequiresPeer:  settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
@@ -262,11 +263,6 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
 		return options, err
 	}
-	revisionRegion, err := options.Volatile.Map("witness-revision", witness.RevisionRegionSize)
-	if err != nil {
-		return options, err
-	}
-	n.witness.SetRevisionRegion(revisionRegion)
 	if n.frontend, err = openFrontend(settings, n.polling, n.disk, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
@@ -315,10 +311,7 @@ func (n *node) publishStatus(ctx context.Context) {
 func (n *node) stop() error {
 	n.logger.Info("stopping")
 	n.frontend.history.Flush(historyFlushTimeout) // The guests would have to wait for these writes after suspend.
-	probeContext, cancelProbeWait := context.WithTimeout(context.Background(), stopTimeout)
-	defer cancelProbeWait()
-	_ = n.service.run(probeContext, n.service.pair.StopProbe) // After its timeout, Stop waits for the read.
-	n.frontend.history.CancelClientWaits()                    // They are no progress of Stop, and CloseClientHistory stores their changes.
+	n.frontend.history.CancelClientWaits()        // They are no progress of Stop, and CloseClientHistory stores their changes.
 	n.frontend.suspend()
 	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)

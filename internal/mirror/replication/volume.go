@@ -111,8 +111,6 @@ type Policy struct {
 	Refusing bool
 	// RequiresPeer forbids writes without a link even where membership allows them.
 	RequiresPeer bool
-	// IsPeerOverdue is Refusing for an incomplete volume.
-	IsPeerOverdue bool
 }
 
 // IsListedAlone reports that the witness lists no other node, as during a resync.
@@ -200,7 +198,6 @@ func (v *Volume) Close(t *task.Task) error {
 
 // SetPolicy applies a change of the node's membership.
 func (v *Volume) SetPolicy(policy Policy) {
-	policy.Refusing = policy.Refusing || policy.IsPeerOverdue && !v.IsCurrent()
 	startsRefusing := policy.Refusing && !v.policy.Refusing
 	v.policy = policy
 	if policy.IsStandalone {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -26,6 +27,11 @@ var (
 	errNoIncarnation = status.Error(codes.Unavailable, "no quorum of the witness members holds the incarnation ID")
 )
 
+var (
+	responseHeader      = metadata.Pairs(witness.ResponseHeader, "1")
+	publishPositionName = witness.PublishPositionMethod.GetFullName()
+)
+
 // gate runs before etcd's own authorization. It holds all requests until that is
 // enabled, refuses revoked keys, limits pairs to the key-value service and their quota, and registers a pair at its first request.
 // It refuses a new member that the configuration lacks, and withholds every response that contains an invalid incarnation ID.
@@ -36,6 +42,7 @@ type gate struct {
 	incarnation *incarnation
 	revoked     *pki.RevocationList
 	quota       quota
+	publisher   publisher
 	// peerAddresses lists the members in the configuration. No other member could ever start.
 	peerAddresses []string
 
@@ -47,7 +54,8 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 	if err := g.admitRequest(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
-	if pair, isPair := pki.ParsePairCommonName(getCertificate(ctx).Subject.CommonName); isPair {
+	pair, isPair := pki.ParsePairCommonName(getCertificate(ctx).Subject.CommonName)
+	if isPair && info.FullMethod != publishPositionName {
 		if err := g.quota.admitRequest(pair, request, time.Now()); err != nil {
 			return nil, err
 		}
@@ -56,6 +64,9 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 		if err := g.admitMember(addition.GetPeerURLs()); err != nil {
 			return nil, err
 		}
+	}
+	if err := grpc.SetHeader(ctx, responseHeader); err != nil {
+		return nil, err
 	}
 	response, err := handler(ctx, request)
 	if reply, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader && err == nil {
@@ -112,7 +123,7 @@ func (g *gate) admitRequest(ctx context.Context, method string) error {
 		return nil
 	}
 	pair, isPair := pki.ParsePairCommonName(commonName)
-	if !isPair || !strings.HasPrefix(method, "/etcdserverpb.KV/") {
+	if !isPair || !strings.HasPrefix(method, "/etcdserverpb.KV/") && method != publishPositionName {
 		return errDenied
 	}
 	if _, isRegistered := g.registeredPairs.Load(pair); isRegistered {

@@ -21,7 +21,7 @@ import (
 
 // loadResult is what Load passes to Recover.
 type loadResult struct {
-	hasTail, needsSnapshot, isFormat1, isLogRolledBack bool
+	hasTail, needsSnapshot, isFormat1 bool
 	// missedGrowth holds the blocks that the volume has gained since the snapshot.
 	missedGrowth rangeset.Range
 	// loss is why the metadata is unusable, and minOffset then bounds the offsets of the lost log.
@@ -36,8 +36,6 @@ type loadResult struct {
 	// image and lostStateCheckpoint are those of the snapshot.
 	image               statefile.ImageLocation
 	lostStateCheckpoint uint64
-	// earlierSums is empty unless isLogRolledBack.
-	earlierSums imagecheck.EarlierSums
 }
 
 // Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset.
@@ -99,15 +97,13 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	if err := r.openTable(s.Summary); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	r.state.WriteSamples.RestoreIntervals(s.WriteSamples)
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
 	r.loaded.isFirstSnapshot = isFirstSnapshot(s, r.loaded.minOffset)
-	if r.loaded.isLogRolledBack = recovered.IsRolledBack; recovered.IsRolledBack {
+	if recovered.IsRolledBack {
 		// The tail has repaired the log. An image that was restored with it is unchecked.
 		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
-		r.sampleEarlierSums(t, s.Entries, recovered.Entries)
 	}
 	if recovered.ReadErr != nil {
 		return fmt.Errorf("read %s: %w", r.paths.MetadataPrefix+logSuffix, recovered.ReadErr)
@@ -130,11 +126,10 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.Checkpoint, r.state.PeerPosition)) // Unusable metadata may still have yielded a checkpoint.
 	if r.loaded.loss != nil {
-		isImageLost := isReplaced || r.isImageShort(t)
-		if isImageLost {
+		if isReplaced || r.isImageShort(t) {
 			r.image.RetainPayloads()
 		}
-		return r.replaceMetadata(t, isImageLost)
+		return r.replaceMetadata(t)
 	}
 	if r.loaded.isFormat1 {
 		if err := r.upgradeFormat1(t); err != nil {
@@ -211,8 +206,7 @@ func (r *Replica) recordRestart(t *task.Task) error {
 }
 
 // replaceMetadata starts again without checksums. The replica is outdated until it is compared in full.
-// isImageLost means that the image is missing, truncated or replaced too.
-func (r *Replica) replaceMetadata(t *task.Task, isImageLost bool) error {
+func (r *Replica) replaceMetadata(t *task.Task) error {
 	kinds := blockset.Outdated
 	if r.wasNeverCreated(t) {
 		_, _ = r.restoreSize(t) // The volume may have grown since. After an error, a scan extends the image.
@@ -225,7 +219,6 @@ func (r *Replica) replaceMetadata(t *task.Task, isImageLost bool) error {
 		t.Await(r.state.Table.Close)
 	}
 	progress := logstate.Progress{Generation: r.state.Generation, PeerPosition: r.GetPeerSync(), HasLostWrites: true, HasLostRecords: true}
-	progress.IsDisqualifiedAsSource = kinds.Has(blockset.Restored) && (isImageLost || r.hasNoExtents(t)) // The replay of payloads would hide that.
 	r.log, r.state = nil, logstate.State{Bounds: r.state.Bounds, IsReplaying: true, Progress: progress}
 	if err := r.openTable(nil); err != nil {
 		return err
