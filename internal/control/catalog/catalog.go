@@ -34,10 +34,9 @@ import (
 	"twindisk/internal/control/membership"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/format4/logstate"
-	replicas "twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/format4/statefile"
 	"twindisk/internal/storage/metadata"
+	replicas "twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
 )
 
 // Entry describes one volume.
@@ -45,22 +44,14 @@ type Entry = metadata.CatalogEntry
 
 // Volume is a local volume whose files are open. Its methods run on the control loop.
 type Volume interface {
-	// CreateReplica initializes the metadata of a volume of size bytes.
-	CreateReplica(t *task.Task, size int64, content replicas.Content) error
+	// CreateReplica initializes the metadata of a volume of size bytes. With erase it reads as zeros, and otherwise the image keeps its bytes.
+	CreateReplica(t *task.Task, size int64, condition volumestate.Condition, erase bool) error
 	// AllocateImage fills the image of a volume that was just created with written zeros.
 	AllocateImage(t *task.Task) error
 	// OpenReplica loads the metadata of a volume of size bytes. It never writes the image.
 	OpenReplica(t *task.Task, size int64) error
-	// GetInitializedSize follows OpenReplica, and returns the size that guests may have seen according to the metadata.
-	GetInitializedSize(t *task.Task) int64
-	// HasAdoptedContent follows OpenReplica, and reports that the metadata shows a finished copy of the size bytes that the peer has adopted.
-	HasAdoptedContent(t *task.Task, size int64) bool
-	// IsUnused follows OpenReplica, and reports that the metadata has no history beyond a whole or interrupted CreateReplica.
-	IsUnused(t *task.Task) bool
-	// IsNeverCopied follows OpenReplica, and reports that the first copy of the volume is unfinished.
-	IsNeverCopied(t *task.Task) bool
-	// GetStage follows OpenReplica, and says whether the node has ever published the volume as a finished one.
-	GetStage(t *task.Task) logstate.Stage
+	// GetHistory follows OpenReplica.
+	GetHistory(t *task.Task) replicas.History
 	// RunOnImage runs op, which must not change the image.
 	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
@@ -69,10 +60,6 @@ type Volume interface {
 	IsIncomplete() bool
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
-	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.
-	PermitOverwrite(t *task.Task) error
-	// CompleteImage returns nil once the image durably holds the writes that only the log had.
-	CompleteImage(t *task.Task) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.
 	ResizeReplica(t *task.Task, size int64, isZeroed bool) error
 	// MarkIncomplete durably records that every block must be copied from the peer.
@@ -90,8 +77,8 @@ type Owner interface {
 	OpenFiles(t *task.Task, entry Entry, image Image) (volume Volume, imageSize int64, err error)
 	// ListMetadataPaths returns every metadata file that the volume with id can have.
 	ListMetadataPaths(id uint64) []string
-	// ReadImageLocation returns the image and the size that the state file of the closed volume with id records.
-	ReadImageLocation(t *task.Task, id uint64) (_ statefile.ImageLocation, sizeBytes int64, err error)
+	// ReadImageFile returns the image and the size for which the metadata of the closed volume with id was created.
+	ReadImageFile(t *task.Task, id uint64) (_ volumestate.ImageFile, sizeBytes int64, err error)
 	// StoreSuperblock returns once the result of GetReference is durable.
 	StoreSuperblock(t *task.Task) error
 	GetTerm() uint64
@@ -102,7 +89,7 @@ type Owner interface {
 	// FinishChange follows a command's change on this node and on a connected peer.
 	FinishChange(t *task.Task) error
 	// CheckVolumeHealth follows the opening or creation of volumes that guests may have used, before the catalog becomes trusted.
-	CheckVolumeHealth(t *task.Task)
+	CheckVolumeHealth()
 	// HandleSlowRead is repeated while the opening of a volume waits for the read of a whole image.
 	HandleSlowRead()
 	// HandleDeletion precedes the removal of a deleted volume's files.
@@ -179,14 +166,6 @@ func (c *Catalog) HasVolume(id uint64) bool {
 func (c *Catalog) ListVolumeIDs() (ids []uint64) {
 	for _, entry := range c.file.Volumes {
 		ids = append(ids, entry.ID)
-	}
-	return ids
-}
-
-// ListDeletedIDs returns the sorted IDs of the volumes that have a tombstone.
-func (c *Catalog) ListDeletedIDs() (ids []uint64) {
-	for _, tombstone := range c.file.Tombstones {
-		ids = append(ids, tombstone.ID)
 	}
 	return ids
 }

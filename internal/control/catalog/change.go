@@ -198,9 +198,6 @@ func (c *Catalog) Delete(t *task.Task, name string) error {
 
 func (c *Catalog) deleteByName(t *task.Task, name string) error {
 	if entry, found := c.file.Find(name); found {
-		if err := c.completeKeptImage(t, entry); err != nil {
-			return fmt.Errorf("volume %s is not deleted, because its image stays and lacks acknowledged writes: correct the cause, and repeat the command: %w", name, err)
-		}
 		if err := c.keepSerials(t, entry); err != nil {
 			return err
 		}

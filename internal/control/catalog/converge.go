@@ -8,8 +8,8 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	replicas "twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/metadata"
+	"twindisk/internal/storage/volumestate"
 )
 
 // converge deletes, creates and resizes local volumes to match target, which is complete. isInSync
@@ -42,7 +42,7 @@ func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool)
 	}
 	step.publishResult()
 	if slices.ContainsFunc(step.added, func(v *openedVolume) bool { return v.entry.ReadySize > 0 }) {
-		c.Owner.CheckVolumeHealth(t)
+		c.Owner.CheckVolumeHealth()
 	}
 	if err == nil {
 		c.distrust = nil
@@ -160,17 +160,15 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 			return c.reopenVolume(t, entry, image)
 		}
 	}
-	content := replicas.Unverified // The volume's initialization writes or compares every block.
+	condition := volumestate.Current // The volume's initialization writes or compares every block.
 	if !isInSync || entry.ReadySize > 0 {
-		content = replicas.NeedsResync
-	} else if entry.Provisioning == admin.Sparse {
-		content = replicas.Zeroed
+		condition = volumestate.NeverCopied
 	}
-	return c.createVolume(t, entry, image, content, hasMetadata)
+	return c.createVolume(t, entry, image, condition, hasMetadata)
 }
 
 // createVolume creates the files of entry. With isRetry, it replaces the metadata of an earlier attempt.
-func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content replicas.Content, isRetry bool) (*openedVolume, error) {
+func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, condition volumestate.Condition, isRetry bool) (*openedVolume, error) {
 	if err := c.checkNotKept(entry, image); err != nil {
 		return nil, err
 	}
@@ -181,10 +179,8 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	if entry.ReadySize > 0 && c.mayHoldOwnWrites(entry, check) {
 		isBlank, err := c.isBlank(t, image.Path)
 		if err != nil || !isBlank {
-			content = replicas.Forgotten
+			condition = volumestate.RolledBack
 		}
-	} else if entry.ReadySize > 0 && check.isAccepted && c.mayHoldOwnWrites(entry, check.omitAcceptance()) {
-		content = replicas.Overwritable // The operator may have accepted the node's own image.
 	}
 	// If the metadata is lost, nothing vouches for the image.
 	entry.IsOriginReplaced = entry.IsOriginReplaced || c.wasOrigin(entry) || c.isOriginMissing(entry, image)
@@ -196,8 +192,8 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	var isCreated bool
 	v, err := c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
 		isCreated = !image.exists
-		err := v.CreateReplica(t, entry.Size, content)
-		if err == nil && content == replicas.NeedsResync && imageSize == 0 && entry.Provisioning == admin.Thick {
+		err := v.CreateReplica(t, entry.Size, condition, condition == volumestate.Current && entry.Provisioning == admin.Sparse)
+		if err == nil && condition == volumestate.NeverCopied && imageSize == 0 && entry.Provisioning == admin.Thick {
 			err = v.AllocateImage(t)
 		}
 		return err
@@ -226,11 +222,6 @@ func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
 		return false // This node has never opened the image, which the creating command has named.
 	}
 	return !check.isAccepted // Even if no catalog has its identity, since both may be restored ones.
-}
-
-func (k imageCheck) omitAcceptance() imageCheck {
-	k.isAccepted = false
-	return k
 }
 
 func (c *Catalog) hasMetadata(t *task.Task, id uint64) (exists bool, err error) {

@@ -53,28 +53,12 @@ func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 
 func (c *Catalog) closeDeleted(t *task.Task, entry Entry) {
 	if volume := c.volumes[entry.ID]; volume != nil {
-		if err := c.completeKeptImage(t, entry); err != nil {
-			c.Logger.Error("the image of a deleted volume stays, and lacks logged writes", "volume", entry.Name, "error", err)
-		}
 		delete(c.volumes, entry.ID)
 		if err := volume.CloseReplica(t); err != nil {
 			c.Logger.Warn("cannot close a deleted volume", "volume", entry.Name, "error", err)
 		}
 	}
 	c.Owner.HandleDeletion(entry) // Until the volume is closed, its scans add reports.
-}
-
-// completeKeptImage gives the image of entry its logged writes if it outlasts the volume's deletion. A missing image needs none.
-func (c *Catalog) completeKeptImage(t *task.Task, entry Entry) error {
-	volume := c.volumes[entry.ID]
-	if volume == nil {
-		return nil
-	}
-	info, err := c.statFile(t, c.getImagePath(entry))
-	if errors.Is(err, fs.ErrNotExist) || entry.Paths[c.Self] == "" && !info.IsDevice && !c.keepsImage(entry) {
-		return nil
-	}
-	return volume.CompleteImage(t)
 }
 
 func (c *Catalog) storeTombstonesInSuperblock(t *task.Task) error {
@@ -252,18 +236,18 @@ func (c *Catalog) removeFiles(t *task.Task, paths []string) error {
 // findInterruptedCreation returns an entry for the files of the volume of tombstone, which this node has created without listing them.
 // The catalog may also have lost the entry, so the image must be blank, and be the file in VolumeDirectory that the volume's metadata identifies.
 func (c *Catalog) findInterruptedCreation(t *task.Task, tombstone metadata.Tombstone) (entry Entry, found bool) {
-	if tombstone.KeepsImage {
+	if hasMetadata, _ := c.hasMetadata(t, tombstone.ID); !hasMetadata || tombstone.KeepsImage {
 		return entry, false
 	}
-	location, sizeBytes, err := c.Owner.ReadImageLocation(t, tombstone.ID)
-	entry = Entry{ID: tombstone.ID, VolumeSpec: admin.VolumeSpec{Name: strings.TrimSuffix(filepath.Base(location.Path), ".img"), Size: sizeBytes, Provisioning: admin.Sparse}}
-	entry.Identities[c.Self] = location.Identity
+	file, sizeBytes, err := c.Owner.ReadImageFile(t, tombstone.ID)
+	entry = Entry{ID: tombstone.ID, VolumeSpec: admin.VolumeSpec{Name: strings.TrimSuffix(file.Name, ".img"), Size: sizeBytes, Provisioning: admin.Sparse}}
+	entry.Identities[c.Self] = file.Identity
 	_, isNameReused := c.file.Find(entry.Name)
-	if err != nil || isNameReused || location.Identity == "" || entry.Validate() != nil || c.getConfiguredPath(entry) != location.Path {
+	if err != nil || isNameReused || file.Identity == "" || entry.Validate() != nil {
 		return entry, false
 	}
 	image := c.locateImages(t, c.file.Catalog, entry)[entry.ID]
-	if !image.exists || image.IsNamed || image.IsDevice || image.ownerName != "" || image.Path != location.Path || !c.isDeletedImage(entry, image) {
+	if !image.exists || image.IsNamed || image.IsDevice || image.ownerName != "" || image.Path != c.getConfiguredPath(entry) || !c.isDeletedImage(entry, image) {
 		return entry, false
 	}
 	isBlank, err := c.isBlank(t, image.Path)

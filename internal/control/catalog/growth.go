@@ -10,7 +10,8 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/format4/logstate"
+	replicas "twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
 )
 
 // This file protects the data beyond an entry's size, which a growth overwrites with zeros.
@@ -71,13 +72,15 @@ func (c *Catalog) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry, 
 		return entry, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	var size int64
-	stage := logstate.UnknownStage
+	var history replicas.History
 	if err = volume.OpenReplica(t, entry.Size); err == nil {
-		stage = volume.GetStage(t)
+		history = volume.GetHistory(t)
 	}
-	entry.IsImporting = entry.IsImporting && stage != logstate.Finished
-	if err == nil && stage != logstate.Unfinished && (!entry.IsBeingAdopted() || volume.HasAdoptedContent(t, entry.Size)) {
-		size = volume.GetInitializedSize(t)
+	isFinished := history.Stage == volumestate.Finished
+	entry.IsImporting = entry.IsImporting && !isFinished
+	hasAdoptedContent := isFinished || err == nil && !volume.IsIncomplete() && history.InitializedSize >= entry.Size
+	if err == nil && history.Stage != volumestate.Unfinished && (!entry.IsBeingAdopted() || hasAdoptedContent) {
+		size = history.InitializedSize
 		if entry.IsBeingAdopted() {
 			entry.ReadySize, entry.OriginToken = entry.Size, ""
 		}

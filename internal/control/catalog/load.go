@@ -113,7 +113,7 @@ func (c *Catalog) openListedVolumes(t *task.Task, mayHaveGrown bool) error {
 	})
 	err := errors.Join(openErrors...)
 	if err == nil {
-		err = task.ForEach(t, opened, len(opened), func(t *task.Task, v *openedVolume) error { return v.recoverVolume(t) })
+		err = task.ForEach(t, opened, len(opened), func(t *task.Task, v *openedVolume) error { return v.RecoverReplica(t, v.isReplaced) })
 	}
 	if err != nil {
 		return errors.Join(err, closeVolumes(t, opened))
@@ -137,15 +137,6 @@ type openedVolume struct {
 	entry      Entry
 	image      Image
 	isReplaced bool
-	// isAccepted means that an operator has permitted the node to overwrite the image.
-	isAccepted bool
-}
-
-func (v *openedVolume) recoverVolume(t *task.Task) error {
-	if err := v.RecoverReplica(t, v.isReplaced); err != nil || !v.isReplaced || !v.isAccepted {
-		return err
-	}
-	return v.PermitOverwrite(t)
 }
 
 // openVolume opens a volume for which this node has had metadata. With mayHaveGrown, entry may predate a growth.
@@ -164,11 +155,10 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 		if err := v.OpenReplica(t, v.entry.Size); err != nil || v.IsOffline() {
 			return err
 		}
-		if check.isRecognized() && check.isAccepted && v.IsNeverCopied(t) {
+		if check.isRecognized() && check.isAccepted && v.IsIncomplete() {
 			return nil // The marker may have outlasted the creation that has used it.
 		}
 		// An accepted image of a sole node may be a copy, and is served like any unchecked one.
-		v.isAccepted = check.isAccepted
 		v.isReplaced = check.isBlank || check.isAccepted && (!c.isSoleReplica || imageSize < entry.Size)
 		return nil
 	})

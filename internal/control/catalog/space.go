@@ -11,7 +11,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/peer"
-	replicas "twindisk/internal/storage/format4/replica"
+	replicas "twindisk/internal/storage/replica"
 )
 
 // This file refuses a creation or growth that would fill a file system, where sparse volumes and

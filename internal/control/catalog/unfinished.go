@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"twindisk/internal/base/task"
-	"twindisk/internal/storage/format4/logstate"
+	"twindisk/internal/storage/volumestate"
 )
 
 // This file decides whether the files of a volume are a copy of it. A catalog that lacks the volume may be stale, or its
@@ -22,7 +22,7 @@ func (c *Catalog) hasUnusedMetadata(t *task.Task, entry Entry, image Image) (boo
 		return false, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	err = volume.OpenReplica(t, entry.Size)
-	isUnused := err == nil && volume.IsUnused(t)
+	isUnused := err == nil && volume.GetHistory(t).IsUnused
 	if err = errors.Join(err, volume.CloseReplica(t)); err != nil {
 		return false, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
@@ -47,7 +47,8 @@ func (c *Catalog) reopenVolume(t *task.Task, entry Entry, image Image) (*openedV
 		return nil, err
 	}
 	local, _ := c.file.FindByID(entry.ID)
-	if err = v.recoverVolume(t); err == nil && c.isFinishedOnPeer(entry) && entry.IsFinished() && !local.IsFinished() && v.GetStage(t) == logstate.Unfinished {
+	err = v.RecoverReplica(t, v.isReplaced)
+	if err == nil && c.isFinishedOnPeer(entry) && entry.IsFinished() && !local.IsFinished() && v.GetHistory(t).Stage == volumestate.Unfinished {
 		err = v.MarkIncomplete(t)
 	}
 	if err != nil {

@@ -52,7 +52,7 @@ func newDegradedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.disconnect()
 	f.run(2*time.Second, f.a)
-	require.Equal(t, Permission{Serve: true, IsStandalone: true, RequiresSyncBeforeAck: true}, f.a.getPermission())
+	require.Equal(t, Permission{Serve: true, IsStandalone: true, IsSoleAuthority: true}, f.a.getPermission())
 	return f
 }
 

@@ -137,11 +137,14 @@ func (m *Machine) renewLease(now time.Duration) Action {
 		return Action{}
 	}
 	m.renewal = renewal{}
-	return Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: m.witness.Record, Lease: m.newLease(now)}
+	return Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: m.witness.Record, Lease: m.newLease(m.witness.Record.Term, now)}
 }
 
-func (m *Machine) newLease(renewedAt time.Duration) Lease {
+func (m *Machine) newLease(term uint64, renewedAt time.Duration) Lease {
+	position := m.logPosition
+	position.Term, position.Disk = term, m.state.Disk
 	return Lease{
+		Position:  position,
 		RenewedAt: renewedAt, Checkpoint: Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint},
 	}
 }
@@ -149,7 +152,7 @@ func (m *Machine) newLease(renewedAt time.Duration) Lease {
 // ReleaseLease returns the swap, if any, with which a stopped node publishes its last
 // checkpoint, and spares its next boot the wait for the lease. current is a recent read.
 func (m *Machine) ReleaseLease(current Snapshot) Action {
-	release := m.newLease(0)
+	release := m.newLease(current.Record.Term, 0)
 	if !m.volatile.IsStopped || !m.HoldsWitnessLease() || current.Record != m.state.Record || current.Lease == release || faultpoint.IsActive("skip-lease-release") {
 		return Action{}
 	}

@@ -34,3 +34,11 @@ func (s *Snapshot) GetLogPosition() LogPosition {
 	}
 	return position
 }
+
+// SetLogPosition reports how far the node's log is durable. Each later lease publishes that.
+func (m *Machine) SetLogPosition(runID, batch uint64) {
+	m.logPosition = LogPosition{RunID: runID, Batch: batch}
+}
+
+// ReportLostLogPosition reports that the node's log lacks a position which the witness holds.
+func (m *Machine) ReportLostLogPosition() { m.markStateLost() }

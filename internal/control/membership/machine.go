@@ -39,8 +39,8 @@ type Permission struct {
 	Serve bool
 	// IsStandalone allows them without the peer.
 	IsStandalone bool
-	// RequiresSyncBeforeAck means that the peer could not take over, so each write must be durable here.
-	RequiresSyncBeforeAck bool
+	// IsSoleAuthority means that the peer could not take over, so each write is closed before it is acknowledged.
+	IsSoleAuthority bool
 }
 
 // Machine is the membership of one node. After every event, its caller executes what Next
@@ -56,6 +56,8 @@ type Machine struct {
 	requiresResync bool
 	// hasUnmirroredWrites means that an earlier process has served alone, and that no resync has finished since.
 	hasUnmirroredWrites bool
+	// logPosition is the latest argument of SetLogPosition.
+	logPosition LogPosition
 
 	session *session
 	peer    peerView
@@ -163,7 +165,7 @@ func (m *Machine) GetPermission(now time.Duration) Permission {
 	current, stored := m.derivePermission(&m.state, now), m.derivePermission(&m.stored, now)
 	return Permission{
 		Serve: current.Serve && stored.Serve, IsStandalone: current.IsStandalone && stored.IsStandalone,
-		RequiresSyncBeforeAck: current.RequiresSyncBeforeAck || stored.RequiresSyncBeforeAck,
+		IsSoleAuthority: current.IsSoleAuthority || stored.IsSoleAuthority,
 	}
 }
 
@@ -173,7 +175,7 @@ func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
 	if !isListedPrimary || state.Defect != NoDefect || m.volatile.IsStopped {
 		return Permission{}
 	}
-	permission := Permission{RequiresSyncBeforeAck: record.Degraded && !faultpoint.IsActive("skip-degraded-sync") || s != nil && !s.isSynced && !s.plan.IsAuthority[self.Peer()]}
+	permission := Permission{IsSoleAuthority: record.Degraded && !faultpoint.IsActive("skip-degraded-sync") || s != nil && !s.isSynced && !s.plan.IsAuthority[self.Peer()]}
 	if m.exclusion != notExcluding || state.Pending == Exclusion || state.Pending == Handover {
 		return permission
 	}

@@ -111,7 +111,7 @@ func (m *Machine) proposePromotion(now time.Duration) Action {
 	next.Primary, next.Degraded, next.IsForced = self, true, true
 	next.Disks[self], next.Instances[self] = state.Disk, m.volatile.Instance
 	m.promotion.isSent = true
-	return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: next, Lease: m.newLease(now)}
+	return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: next, Lease: m.newLease(term, now)}
 }
 
 // FinishPromotion reports that the catalog and the volumes are authorities as they are.

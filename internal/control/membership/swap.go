@@ -148,7 +148,7 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	action.Next.Term, action.Next.Incarnation = state.ProposedTerm, m.witness.Incarnation
 	apply(&action.Next)
 	if action.Next.grantsLease(m.volatile.Instance) {
-		action.Lease = m.newLease(now)
+		action.Lease = m.newLease(action.Next.Term, now)
 	}
 	return action
 }

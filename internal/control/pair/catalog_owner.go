@@ -37,14 +37,14 @@ func (o catalogOwner) FinishChange(t *task.Task) error {
 		_, err := p.advanceCheckpoint(t)
 		return err
 	}
-	if err := errors.Join(p.linkVolumes(t, s), p.checkpoint(t, s, writtenVolumes)); err != nil {
+	if err := errors.Join(p.linkVolumes(t, s), p.checkpoint(t, s, comparedVolumes)); err != nil {
 		s.Close(err)
 	}
 	return nil
 }
 
-func (o catalogOwner) CheckVolumeHealth(t *task.Task) {
-	o.pair.applyHealth(t)
+func (o catalogOwner) CheckVolumeHealth() {
+	o.pair.applyConditions()
 	o.pair.step()
 }
 
@@ -60,7 +60,6 @@ func (o catalogOwner) HandleSlowRead() {
 
 // HandleDeletion resolves the volume's reports, whose ranges no scan will ever find equal.
 func (o catalogOwner) HandleDeletion(entry catalog.Entry) {
-	o.pair.removeTail(entry.ID)
 	if history := o.pair.getClientHistory(); history != nil {
 		history.RemoveVolume(entry.ID)
 	}

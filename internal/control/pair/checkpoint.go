@@ -8,16 +8,14 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/storage/metadata"
+	"twindisk/internal/storage/wal"
 )
 
+// This file numbers the states of both nodes' stores. A disk that shows a lower number has been rolled back.
+
 const (
-	// A sync can stall the whole disk, so checkpoints are spaced such that their syncs take
-	// one part in syncSpacing of the time, and stay out of the 99th percentile. The maximum
-	// bounds the records that a crash leaves to compare, and the age up to which a restored backup goes unnoticed.
-	checkpointInterval, maxCheckpointInterval = 500 * time.Millisecond, 2 * time.Second
-	syncSpacing                               = 300
-	// syncStagger lets guest writes reach the disk between the syncs of a periodic checkpoint.
-	syncStagger, maxStaggerDuration = 2 * time.Millisecond, 100 * time.Millisecond
+	// checkpointInterval bounds the age up to which a backup of a busy node still has the current number.
+	checkpointInterval = 500 * time.Millisecond
 	// idleCheckpointInterval bounds the age of an idle pair's backup that still has the current number.
 	idleCheckpointInterval = 5 * time.Second
 	// publishInterval adds to the age up to which a restore of both nodes goes unnoticed. The secondary
@@ -27,23 +25,20 @@ const (
 	readOnlyFailureCount = 3
 )
 
-// checkpointScope selects the volumes of a checkpoint, and its pace.
+// checkpointScope selects the volumes whose progress a checkpoint saves.
 type checkpointScope uint8
 
 const (
-	// periodic selects the volumes whose guests have not flushed for a while, and staggers their syncs.
-	periodic checkpointScope = iota
-	writtenVolumes
+	// comparedVolumes selects those whose resync has advanced.
+	comparedVolumes checkpointScope = iota
 	allVolumes
 )
 
 type checkpointer struct {
-	// pollLock keeps an earlier pollVolumes from replacing the results of a later one.
-	pollLock       task.Mutex
 	checkpointLock task.Mutex
 	checkpointedAt time.Duration
-	// syncDuration is the total duration of the syncs of the latest checkpoint.
-	syncDuration time.Duration
+	// checkpointedPosition is that of the log at the latest number.
+	checkpointedPosition wal.Position
 	// peerCheckpointFloor is the peer's number when it connected. Both continue above it.
 	peerCheckpointFloor uint64
 	// published is what the witness last accepted from this process.
@@ -55,39 +50,33 @@ type checkpointer struct {
 
 func (p *Pair) runCheckpoints(t *task.Task) {
 	for p.sleep(t, checkpointInterval) {
-		p.pollVolumes(t)
-		isSpaced := p.Now() >= p.checkpointedAt+min(syncSpacing*p.syncDuration, maxCheckpointInterval)
-		hasWritten := func(v *volume) bool { return v.polled.isCheckpointDue || v.polled.logOffset > v.getStoredLogOffset() }
-		isDue := isSpaced && slices.ContainsFunc(p.volumes, hasWritten) ||
+		isDue := p.shared.Store.GetLogPosition() != p.checkpointedPosition || p.resync.isRunning ||
 			p.Now() > p.checkpointedAt+idleCheckpointInterval && !faultpoint.IsActive("idle-pair-keeps-checkpoint")
 		switch s := p.session; {
 		case !isDue:
-		case s != nil && s.IsReady() && (p.policy.Serve || p.resync.isRunning && !faultpoint.IsActive("checkpoint-only-while-serving")):
-			if err := p.checkpoint(t, s, periodic); err != nil {
+		case s != nil && s.IsReady() && p.policy.Serve:
+			if err := p.checkpoint(t, s, comparedVolumes); err != nil {
+				s.Close(err)
+			}
+		case s != nil && s.IsReady() && p.resync.isRunning && !faultpoint.IsActive("checkpoint-only-while-serving"):
+			// The node may have yet to compare its number with the witness's, and must not overtake that.
+			if err := p.saveProgress(t, s, comparedVolumes); err != nil {
 				s.Close(err)
 			}
 		case p.policy.Serve:
-			// Alone, every write is synced already. The superblock still takes the logs' offsets.
 			_, _ = p.advanceCheckpoint(t)
 		}
 	}
 }
 
-// checkpoint syncs the volumes in scope on both nodes, and has both store a new number with
-// the offsets of their logs. A disk that shows a lower number has therefore been rolled back.
+// checkpoint saves the progress of the volumes in scope, and has both nodes store a new number.
 func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error {
 	if err := s.Lock(t, &p.checkpointLock); err != nil {
 		return err
 	}
 	defer p.checkpointLock.Unlock()
-	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || scope == periodic && !v.polled.isCheckpointDue })
-	if err := s.Run(t, func(t *task.Task) error { return p.syncVolumes(t, s, volumes, scope) }); err != nil {
+	if err := p.saveProgress(t, s, scope); err != nil {
 		return err
-	}
-	if scope == periodic && !p.policy.Serve {
-		// The node may have yet to compare its number with the witness's, and must not overtake that.
-		p.checkpointedAt = p.Now()
-		return nil
 	}
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {
@@ -102,35 +91,28 @@ func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error
 	})
 }
 
-// syncVolumes runs the syncs of a checkpoint. Slow ones overlap even if staggered, and so share the disk's cache flushes.
-func (p *Pair) syncVolumes(t *task.Task, s *session, volumes []*volume, scope checkpointScope) error {
-	var group task.Group
-	p.syncDuration = 0
-	for index, v := range volumes {
-		if scope == periodic && index > 0 {
-			t.Sleep(min(syncStagger, maxStaggerDuration/time.Duration(len(volumes))))
-		}
-		group.Go(t, volumeParallelism, func(t *task.Task) error {
-			startedAt := p.Now()
-			err := s.Run(t, func(t *task.Task) error {
-				return p.runOnVolume(t, v, func(t *task.Task) error {
-					if scope != allVolumes && !v.NeedsCheckpoint() {
-						return nil
-					}
-					return v.Checkpoint(t)
-				})
+// saveProgress runs Volume.SaveProgress for the linked volumes in scope.
+func (p *Pair) saveProgress(t *task.Task, s *session, scope checkpointScope) error {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool {
+		return v.linkedIn != s || scope == comparedVolumes && !p.resync.isRunning && !v.hasProgress
+	})
+	return s.Run(t, func(t *task.Task) error {
+		return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
+			v.hasProgress = false
+			return p.runOnVolume(t, v, func(t *task.Task) error {
+				if scope == comparedVolumes && !v.HasProgress() {
+					return nil
+				}
+				return v.SaveProgress(t)
 			})
-			p.syncDuration += p.Now() - startedAt
-			return err
 		})
-	}
-	return group.Wait(t)
+	})
 }
 
 func (p *Pair) advanceCheckpoint(t *task.Task) (uint64, error) {
 	number := max(p.machine.GetState().Checkpoint, p.peerCheckpointFloor) + 1
 	p.machine.ReachCheckpoint(number)
-	p.checkpointedAt = p.Now()
+	p.checkpointedAt, p.checkpointedPosition = p.Now(), p.shared.Store.GetLogPosition()
 	return number, p.awaitStored(t)
 }
 

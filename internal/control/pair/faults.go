@@ -44,15 +44,15 @@ type faults struct {
 // measureFaults runs at each tick, and returns how long the links have made no progress.
 func (p *Pair) measureFaults(runningTime time.Duration) (linkStall time.Duration) {
 	f := &p.faults
-	f.diskMeters, f.linkMeters = append(f.diskMeters[:0], &p.metaStall), f.linkMeters[:0]
+	f.diskMeters, f.linkMeters = append(f.diskMeters[:0], &p.metaStall, &p.shared.Store.Stall), f.linkMeters[:0]
 	for _, v := range p.volumes {
-		f.diskMeters, f.linkMeters = append(f.diskMeters, &v.Replica.Stall), append(f.linkMeters, &v.PeerStall)
+		f.diskMeters, f.linkMeters = append(f.diskMeters, &v.Replica.Image.Stall), append(f.linkMeters, &v.PeerStall)
 	}
 	previous := f.diskStall.Duration
 	if f.diskStall = f.diskMonitor.Measure(runningTime, f.diskMeters); previous <= p.options.DiskTimeout && p.isDiskStalled() {
 		p.logger.Error("the disk makes no progress", "disk_timeout", p.options.DiskTimeout)
 	}
-	if p.shared.Replicas.HasRunOutOfSpace.Swap(false) {
+	if p.shared.Store.HasRunOutOfSpace.Swap(false) {
 		if !p.wasRecentlyFull() {
 			p.logger.Error("no space left on the disk")
 		}

@@ -5,6 +5,7 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/verify"
+	"twindisk/internal/platform/store"
 )
 
 // This file connects the replicas to the image checker.
@@ -13,39 +14,43 @@ func (v *volume) describeForVerify() verify.Volume {
 	return verify.Volume{ID: v.entry.ID, Name: v.entry.Name, BlockCount: v.entry.ReadySize / block.Size}
 }
 
-// watchImage follows the opening or creation of a replica.
-func (p *Pair) watchImage(t *task.Task, v *volume) error {
-	var isUnchecked bool
+// watchImage follows the opening of a replica, or with isNew its creation.
+func (p *Pair) watchImage(t *task.Task, v *volume, isNew bool) error {
+	var unchecked rangeset.Set
 	var newestWrites []int64
-	var resumedBlocks *rangeset.Set
 	err := p.runOnVolume(t, v, func(*task.Task) error {
-		isUnchecked, newestWrites = v.Replica.ImageCheck.IsUncheckedAtOpen(), v.Replica.ListNewestWrites()
-		resumedBlocks = v.Replica.ImageCheck.GetResumedBlocks()
-		v.Replica.ImageCheck.OnMismatch = func(blocks rangeset.Range) {
-			newestWrites := v.Replica.ListNewestWrites()
+		r := v.Replica
+		if !isNew {
+			unchecked.Add(v.ImageCheck.FindUnchecked(r.GetCleanStop(), r.GetPosition(), r.GetBlocks()))
+		}
+		newestWrites = r.ListNewestWrites()
+		v.ImageCheck.OnMismatch = func(blocks rangeset.Range) {
+			newestWrites := r.ListNewestWrites()
 			p.Post(func() { p.imageChecker.HandleMismatch(v.describeForVerify(), blocks, newestWrites) })
 		}
 		return nil
 	})
-	if isUnchecked {
-		p.imageChecker.MarkUnchecked(v.describeForVerify(), newestWrites, resumedBlocks)
+	if !unchecked.IsEmpty() {
+		p.imageChecker.MarkUnchecked(v.describeForVerify(), newestWrites, &unchecked)
 	}
 	return err
 }
 
-// storeFinalSnapshot spares the checked part of an image the check after the next start.
-func (p *Pair) storeFinalSnapshot(t *task.Task, v *volume) error {
-	// The mismatches that the volume's last operations have found arrive before this returns.
-	_ = p.runOnVolume(t, v, func(t *task.Task) error {
-		v.Drain(t)
-		return v.Replica.CompleteImage(t) // Stop tries again, and returns the error.
-	})
+// noteCleanStop spares the checked part of a drained volume's image the check after the next start.
+func (p *Pair) noteCleanStop(t *task.Task, v *volume) error {
+	var info store.Info
+	path := v.imagePath
+	if err := t.Offload(func() (err error) { info, err = p.options.Files.Stat(path); return err }); err != nil || v.IsOffline() {
+		return nil
+	}
 	unchecked := p.imageChecker.CollectUnchecked(v.describeForVerify())
+	if unchecked != nil && unchecked.IsEmpty() {
+		return nil
+	}
 	return p.runOnVolume(t, v, func(t *task.Task) error {
-		if unchecked != nil && (unchecked.IsEmpty() || v.Replica.GetOfflineCause() != nil) {
-			return v.Replica.StoreSnapshot(t)
+		if v.Replica.Image.SyncUnconfirmed(t) == nil {
+			v.Replica.SetCleanStop(v.ImageCheck.DescribeCleanStop(info, v.Replica.GetPosition(), unchecked))
 		}
-		v.Replica.ImageCheck.UncheckedAtStop = unchecked
-		return v.Replica.StoreCheckedSnapshot(t)
+		return nil
 	})
 }

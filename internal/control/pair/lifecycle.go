@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,9 +42,14 @@ func (p *Pair) Start(t *task.Task) error {
 	if err := p.openVolumes(t); err != nil {
 		return err
 	}
-	p.applyHealth(t)
-	p.inspectLogs(t)
-	p.checkWriteHistory(t)
+	p.applyConditions()
+	p.inspectReplicas(t)
+	// A lost log is erased only once the node has a source, or is promoted.
+	if p.catalog.IsTrusted() && (p.shared.Store.GetLogLoss() == nil || !slices.ContainsFunc(p.volumes, (*volume).isAvailable)) {
+		if err := p.startLog(t); err != nil {
+			return err
+		}
+	}
 	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
@@ -57,7 +63,7 @@ func (p *Pair) Start(t *task.Task) error {
 
 func (p *Pair) isStarting() bool { return p.endQuickStart != nil }
 
-// openStore loads the node's own state and its group log.
+// openStore loads the node's own state and its log.
 func (p *Pair) openStore(t *task.Task) error {
 	if err := p.loadMetadata(t); err != nil {
 		return err
@@ -66,9 +72,7 @@ func (p *Pair) openStore(t *task.Task) error {
 		return err
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
-	p.shared.Replicas.DiskID = p.stored.Membership.Disk
-	p.shared.Replicas.HasKeptFormat1Writes = p.machine.HasKeptFormat1Writes()
-	return p.openGroupLog(t)
+	return p.openLog(t)
 }
 
 func (p *Pair) openVolumes(t *task.Task) error {
@@ -76,7 +80,7 @@ func (p *Pair) openVolumes(t *task.Task) error {
 		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
 	}
 	hello := p.machine.GetHello()
-	isSole := hello.State.Record.Degraded && hello.IsListed()
+	isSole := p.isListedAlone()
 	// A restored node that needs its peer in any case keeps running, so accepting its images is enough.
 	isRestored := hello.State.Defect != membership.NoDefect || !isSole && hello.State.Files.IsCopyOf(p.stored.Membership.Files)
 	err := p.catalog.OpenVolumes(t, isSole)
@@ -86,7 +90,6 @@ func (p *Pair) openVolumes(t *task.Task) error {
 	} else if err != nil {
 		return err
 	}
-	p.startGroupLog(t)
 	return nil
 }
 
@@ -99,9 +102,6 @@ func (p *Pair) startMembership(t *task.Task) error {
 		}
 		if err == nil {
 			p.peerRegion, err = options.Volatile.Map("membership-peer", membership.PeerRegionSize)
-		}
-		if err == nil {
-			p.history.region, err = options.Volatile.Map("write-history", 1)
 		}
 		if err == nil {
 			p.takeoverRegion, err = options.Volatile.Map("takeover-timeout", takeoverRegionSize)
@@ -193,7 +193,7 @@ func (p *Pair) storeSuperblock() {
 	}
 	superblock := p.stored
 	superblock.Membership, superblock.Cursor, superblock.Catalog = p.machine.GetState(), p.verifier.GetCursor(), p.catalog.GetReference()
-	superblock.LogOffsets, superblock.Revision = p.collectLogOffsets(), p.stored.Revision+1
+	superblock.Revision++
 	p.isStoring = true
 	p.Go(func(t *task.Task) {
 		token := p.metaStall.Begin()
@@ -269,9 +269,7 @@ func (p *Pair) quiesce(t *task.Task, s *session, timeout time.Duration) error {
 	var err error
 	p.Go(func(t *task.Task) {
 		_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
-		if err = p.checkpoint(t, s, writtenVolumes); err == nil {
-			err = p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.AwaitPeerCheckpoint(t) })
-		}
+		err = p.checkpoint(t, s, allVolumes)
 		isDone = true
 		p.changed.Notify()
 	})
@@ -281,16 +279,8 @@ func (p *Pair) quiesce(t *task.Task, s *session, timeout time.Duration) error {
 	return err
 }
 
-// storeSnapshots spares the next start the replay of the logs.
-func (p *Pair) storeSnapshots(t *task.Task) {
-	err := task.ForEach(t, p.listVolumes(), volumeParallelism, p.storeFinalSnapshot)
-	if err != nil {
-		p.logger.Warn("cannot store a volume's snapshot, so the next start replays its log", "error", err)
-	}
-}
-
-// Stop shuts the node down cleanly: it syncs the volumes, stores their
-// snapshots and releases the witness lease.
+// Stop shuts the node down cleanly: it ends the volumes' requests, takes a
+// last checkpoint and releases the witness lease.
 func (p *Pair) Stop(t *task.Task) error {
 	p.verifier.Stop()
 	stopAnnouncing := p.connector.AnnounceProgress(t)
@@ -303,25 +293,27 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.isCancelled.Store(true)
 	// Any other node may have yet to compare its checkpoint number with the witness's, and must not overtake that.
 	wasUpToDate := p.policy.Serve || p.machine.IsInSync()
-	var isStored bool
+	var isQuiesced bool
 	if s := p.session; s != nil {
 		// After a last checkpoint, the next session has nothing to compare.
-		if isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s, drainTimeout) == nil; isStored {
-			p.storeSnapshots(t)
-		}
+		isQuiesced = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s, drainTimeout) == nil
 		s.Disconnect(peer.Stopping)
 	}
 	p.step()
 	p.catalogLock.Lock(t)
 	p.exporter.RemoveAll(t)
+	isLogStarted := p.log.isStarted
 	err := p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		v.Drain(t)
+		if !isLogStarted {
+			return nil
+		}
 		return v.Disconnect(t)
 	})
-	if !isStored && err == nil {
-		p.storeSnapshots(t)
+	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, p.noteCleanStop)
+	if err := p.shared.Store.Stop(t); err != nil {
+		p.logger.Warn("cannot take the last checkpoint, so the next start replays the log", "error", err)
 	}
-	p.pollVolumes(t)
 	if p.machine.Stop(); err != nil {
 		p.machine.RevokeUpToDate()
 	}
@@ -329,9 +321,9 @@ func (p *Pair) Stop(t *task.Task) error {
 	if wasUpToDate || faultpoint.IsActive("stop-overtakes-witness-checkpoint") {
 		p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1)
 	}
-	err = errors.Join(err, p.awaitStored(t), p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 	stopWaiting := p.connector.AnnounceWait()
-	if isStored && p.machine.IsWitnessReachable() && !faultpoint.IsActive("stop-without-publishing") {
+	if isQuiesced && p.machine.IsWitnessReachable() && !faultpoint.IsActive("stop-without-publishing") {
 		p.publishCheckpoints(t)
 	}
 	p.releaseLease(t)
@@ -339,5 +331,5 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
-	return errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
+	return errors.Join(err, p.shared.Store.Close(t), t.Offload(p.superblockStore.Close))
 }

@@ -88,7 +88,7 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 		return false, err
 	}
 	// A slow disk does most of its work, or fails, while the VMs still run.
-	if err := p.checkpoint(t, s, writtenVolumes); err != nil {
+	if err := p.checkpoint(t, s, allVolumes); err != nil {
 		return false, err
 	}
 	// The swap would otherwise wait for this after the connection has ended.

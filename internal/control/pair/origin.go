@@ -34,7 +34,7 @@ func (p *Pair) lockCatalogWithCheckedOrigin(t *task.Task, v *volume, operation a
 	if err := p.scanVolume(t, s, v, scan.Spec{Job: job, IsCancelled: isCancelled}, statistics); err != nil {
 		return err
 	}
-	if err := errors.Join(p.checkOriginToken(t, v), p.runOnVolume(t, v, v.Replica.StoreSnapshot)); err != nil {
+	if err := p.checkOriginToken(t, v); err != nil {
 		return err
 	}
 	return p.lockCatalogOutsideResync(t, isCancelled)

@@ -31,9 +31,8 @@ import (
 	"twindisk/internal/platform/store"
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/format4/writelog"
 	"twindisk/internal/storage/metadata"
+	"twindisk/internal/storage/replica"
 )
 
 // Options configures a Pair and gives it its environment.
@@ -50,14 +49,17 @@ type Options struct {
 	VerifyPeriod time.Duration
 	// VerifyRate, in bytes per second, replaces the pacing by VerifyPeriod unless it is 0.
 	VerifyRate int64
-	// StateInterval and IntentInterval replace defaultStateInterval and defaultIntentInterval unless they are 0.
-	StateInterval, IntentInterval time.Duration
+	// HasLocalDegradedFlush lets a sole node answer a flush before the witness holds its log position. That saves a round trip
+	// to a distant witness, but a restore of the node can then lose flushed writes unnoticed: see journal/design/format-5.md.
+	HasLocalDegradedFlush bool
+	// InspectionInterval replaces defaultInspectionInterval unless it is 0.
+	InspectionInterval time.Duration
+	// LogSize is that of a new log, unless it is 0.
+	LogSize int64
 
 	// Executor is the control loop. NewExecutor starts a loop of the data path.
 	Executor    eventloop.Executor
 	NewExecutor func() eventloop.Executor
-	// GroupLogLoop, unless it is nil, is a background loop for the group log.
-	GroupLogLoop *eventloop.Loop
 	// PeerAddress is where Network dials.
 	PeerAddress string
 	// HardwareID identifies the server, or is empty.
@@ -71,10 +73,6 @@ type Options struct {
 	Frontend  Frontend
 	// HoldSentinel is peer.Options.HoldSentinel.
 	HoldSentinel func(index int, sentinel transport.Connection)
-	// ReserveSpace, unless it is nil, is store.Disk.ReserveSpace.
-	ReserveSpace func(store.VolumeSpace) error
-	// FileSystemBytes is the size of the file system of MetadataDirectory, or 0 if that is unknown.
-	FileSystemBytes int64
 	// OnSlowStart, unless it is nil, runs if Start must read a whole image. GetStatus works from then on. It must not block.
 	OnSlowStart func()
 	// OnResyncChange, unless it is nil, is told when the primary starts and ends a resync. It must not block.
@@ -148,8 +146,8 @@ type Pair struct {
 	faults    faults
 	host      hostState
 	restart   restartState
-	replay    replayState
-	history   writeHistory
+	log       logState
+	publisher publisher
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
@@ -172,8 +170,8 @@ type Pair struct {
 	registry  peer.Registry
 	// session is nil while there is no control connection.
 	session *session
-	// startPositions holds the position at which each volume's log was opened, by volume ID. It is nil from the first merge on.
-	startPositions map[uint64]writelog.Position
+	// startPositions holds the position at which each current replica was opened, by volume ID. It is nil from the first merge on.
+	startPositions map[uint64]replica.Position
 	// settingWarnings names the settings in which the peer differed when it last connected.
 	settingWarnings []string
 
@@ -195,8 +193,8 @@ func New(options Options) *Pair {
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
-		Replicas: &replica.Options{DiskTimeout: options.DiskTimeout, Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger},
-		Logger:   options.Logger, WallClock: options.WallClock,
+		RequestPublication: p.requestPublication,
+		Logger:             options.Logger, WallClock: options.WallClock,
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
 		HasUndecidedReport: func(volume string, offset, length int64) bool {
@@ -225,8 +223,8 @@ func New(options Options) *Pair {
 // Abandon frees the tasks of a pair whose loops run no more callbacks.
 func (p *Pair) Abandon() {
 	p.Scheduler.Abandon()
-	if group := p.shared.Replicas.GroupLog; group != nil {
-		group.Abandon()
+	if p.shared.Store != nil {
+		p.shared.Store.Abandon()
 	}
 	for _, scheduler := range p.volumeSchedulers {
 		scheduler.Abandon()
@@ -273,6 +271,7 @@ func (p *Pair) tick() {
 // step brings everything in line with the membership machine. It runs after every event.
 func (p *Pair) step() {
 	now := p.Now()
+	p.updateLog()
 	var action membership.Action
 	if !p.stopping {
 		action = p.machine.Next(now)
@@ -281,8 +280,6 @@ func (p *Pair) step() {
 	p.peerRegion.Store(volatile.LastPeer, volatile.PeerCheckpoint)
 	p.volatileRegion.Store(volatile)
 	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
-	p.updateReplays()
-	p.updateWriteHistory(now)
 	p.applyPolicy(now)
 	if s := p.session; s != nil && s.IsAccepted() && !p.mayContinue(s) {
 		s.Close(errMembershipChanged)
@@ -301,7 +298,8 @@ func (p *Pair) step() {
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
 	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
-	policy.Serve = policy.Serve && (p.catalog.IsTrusted() || faultpoint.IsActive("serve-with-untrusted-catalog"))
+	policy.PublishesFlushes = policy.IsSoleAuthority && p.machine.GetState().Record.Degraded && !p.options.HasLocalDegradedFlush
+	policy.Serve = policy.Serve && p.log.isStarted && (p.catalog.IsTrusted() || faultpoint.IsActive("serve-with-untrusted-catalog"))
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {

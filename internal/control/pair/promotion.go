@@ -86,20 +86,19 @@ func (p *Pair) acceptContent(t *task.Task) error {
 	if p.stopping {
 		return errNotServing
 	}
-	// A stale catalog may give such an image to an earlier volume of the same name.
-	if err := p.completeUnlistedImages(t, p.catalog.ListVolumeIDs(), p.getPromotionResolver()); err != nil {
-		p.logger.Error("cannot replay logged writes; the adoption of their image tries again", "error", err)
-	}
 	if err := p.catalog.ForceTrust(t); err != nil {
+		return err
+	}
+	if err := p.startLog(t); err != nil {
 		return err
 	}
 	isRolledBack := new(p.machine.GetState()).MayBeRolledBack()
 	return p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		if v.Replica.IsIncomplete() {
+		if v.IsIncomplete() {
 			_ = v.Disconnect(t) // The copied blocks may be the only ones left. After an error, the volume is offline too.
 			return nil
 		}
-		return v.PrepareForcedPromotion(t, isRolledBack)
+		return v.AcceptContent(t, isRolledBack)
 	})
 }
 

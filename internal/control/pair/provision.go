@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/catalog"
@@ -34,9 +33,7 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 				return err
 			}
 		}
-		if err = p.completeImageBeforeAdoption(t, spec); err == nil {
-			entry, err = p.catalog.Create(t, spec)
-		}
+		entry, err = p.catalog.Create(t, spec)
 		return err
 	})
 	if err == nil {
@@ -202,15 +199,10 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation adm
 
 // acceptUnusedVolume lets a node that serves alone finish the creation of a volume whose metadata it has lost since.
 func (p *Pair) acceptUnusedVolume(t *task.Task, v *volume) error {
-	if v.entry.ReadySize > 0 || !p.policy.IsStandalone {
+	if v.entry.ReadySize > 0 || !p.policy.IsStandalone || v.IsCurrent() {
 		return nil
 	}
-	return p.runOnVolume(t, v, func(t *task.Task) (err error) {
-		if v.Replica.GetHealth().IsOutdated {
-			_, err = v.AcceptOutdatedContent(t)
-		}
-		return err
-	})
+	return p.runOnVolume(t, v, func(t *task.Task) error { return v.AcceptContent(t, false) })
 }
 
 // zeroRange writes zeros and flushes, exactly as a guest would.
@@ -274,11 +266,7 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, operation admin.Operation)
 	if err := p.scanVolume(t, s, v, spec, statistics); err != nil {
 		return err
 	}
-	if err := p.checkpoint(t, s, allVolumes); err != nil || faultpoint.IsActive("adopted-volume-stays-dirty") {
-		return err
-	}
-	// The log alone would mark every block as dirty again, and that would explain any difference.
-	return p.runOnVolume(t, v, v.Replica.StoreSnapshot)
+	return p.checkpoint(t, s, allVolumes)
 }
 
 // lockCatalogOutsideResync takes catalogLock, so that no resync starts, once none is running. The blocks of an adoption would prolong it.
@@ -303,9 +291,10 @@ func (p *Pair) checksumAdopted(t *task.Task, v *volume, isCancelled func() bool,
 		return err
 	}
 	return p.runOnVolume(t, v, func(t *task.Task) error {
-		if err := v.Replica.AcceptAllHoles(t); err != nil {
+		if err := v.AcceptAllHoles(t); err != nil {
 			return err
 		}
-		return v.Replica.StoreSnapshot(t)
+		_, err := v.Replica.Checkpoint(t)
+		return err
 	})
 }

@@ -63,24 +63,14 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 	}
 }
 
-// saveEarlyProgress makes checkpoints at doubling intervals, until the periodic ones are as frequent.
-// Only a checkpoint keeps the comparisons, and this attempt may be as short as the previous one.
+// saveEarlyProgress saves it at doubling intervals, until the periodic checkpoints do.
+// This attempt may be as short as the previous one.
 func (p *Pair) saveEarlyProgress(t *task.Task, s *session) {
-	for delay := firstProgressDelay; delay < maxCheckpointInterval && s.Sleep(t, delay) == nil && p.resync.isRunning; delay *= 2 {
-		if err := p.syncLinkedVolumes(t, s); err != nil {
+	for delay := firstProgressDelay; delay < checkpointInterval && s.Sleep(t, delay) == nil && p.resync.isRunning; delay *= 2 {
+		if err := p.saveProgress(t, s, comparedVolumes); err != nil {
 			s.Close(err)
 		}
 	}
-}
-
-// syncLinkedVolumes is a checkpoint of the written volumes without a new number, as a guest's flush is.
-func (p *Pair) syncLinkedVolumes(t *task.Task, s *session) error {
-	if err := s.Lock(t, &p.checkpointLock); err != nil {
-		return err
-	}
-	defer p.checkpointLock.Unlock()
-	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s })
-	return s.Run(t, func(t *task.Task) error { return p.syncVolumes(t, s, volumes, writtenVolumes) })
 }
 
 func (p *Pair) announceResyncState() {
@@ -89,7 +79,7 @@ func (p *Pair) announceResyncState() {
 	}
 }
 
-// scanUnsynced reconciles the blocks that await it. Without a session, it checks them against the log.
+// scanUnsynced reconciles the blocks that await it. Without a session, it decides their open records.
 func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastAttempt bool, statistics *scan.Statistics) error {
 	job := replication.Job{Seed: p.options.Random.Uint64(), LocalOnly: s == nil, IsLastAttempt: isLastAttempt}
 	return p.scanComparable(t, s, volumes, scan.Spec{Selection: scan.UnsyncedBlocks, Job: job}, statistics)
@@ -165,15 +155,15 @@ func (p *Pair) finishResync(t *task.Task, s *session) error {
 func (p *Pair) countUnsynced(t *task.Task) int64 {
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
 		var count int64
-		var hasDeferred bool
+		var hasDeferred, hasProgress bool
 		err := p.runOnVolume(t, v, func(*task.Task) error {
-			count, hasDeferred = v.CountUnsynced(), v.HasDeferred()
+			count, hasDeferred, hasProgress = v.CountUnsynced(), v.HasDeferred(), v.HasProgress()
 			return nil
 		})
 		if v.isAdoptionPaused() || v.isCreationPaused() {
 			count, hasDeferred = 0, false
 		}
-		v.unsyncedCount, v.hasDeferred = count, hasDeferred
+		v.unsyncedCount, v.hasDeferred, v.hasProgress = count, hasDeferred, hasProgress
 		return err
 	})
 	return p.getUnsyncedBytes()

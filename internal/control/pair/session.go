@@ -30,8 +30,6 @@ type session struct {
 	// sentHost and peerHost are nil until the first notification in that direction.
 	sentHost, peerHost *admin.Host
 	hostDueAt          time.Duration
-	// peerHistory is the latest one that updateWriteHistory has applied.
-	peerHistory peer.WriteHistory
 	// switchoverCancellationCount counts the received cancelSwitchoverNotifications.
 	switchoverCancellationCount int
 	// isSendingHistories means that the task of sendChangedHistories runs.
@@ -91,7 +89,7 @@ func (o connectionOwner) HandleDialResult(err error) {
 func (o connectionOwner) GetHealth() peer.Health {
 	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
 	health.DiskFault, health.DeferredVolumeCount = o.pair.faults.getDiskFault(), o.pair.countDeferredVolumes()
-	health.UnlinkedImage, health.WriteHistory = o.pair.findUnlinkedImage(), o.pair.describeWriteHistory()
+	health.UnlinkedImage = o.pair.findUnlinkedImage()
 	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
 		health.CertificateExpiry = getExpiry()
 	}

@@ -17,7 +17,7 @@ func (p *Pair) GetStatus() admin.Status {
 		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.PromotionTerm, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
 		Problems: p.listProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
 		Counters: admin.Counters{
-			DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.Replicas.DiskErrors.Load() + p.shared.Replicas.ReadErrors.Load() + p.metadataErrors.GetCount(),
+			DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.countDiskErrors(),
 			Reconnects: p.connector.GetReconnectCount(), DivergenceReports: p.reporter.CountAdded(),
 		},
 	}
@@ -73,6 +73,10 @@ func (p *Pair) GetStatus() admin.Status {
 		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ID: v.entry.ID, IsNameReused: v.entry.IsNameReused, ReadySize: v.entry.ReadySize, Limits: v.entry.Limits})
 	}
 	return status
+}
+
+func (p *Pair) countDiskErrors() int64 {
+	return p.shared.Store.DiskErrors.Load() + p.shared.Store.ReadErrors.Load() + p.metadataErrors.GetCount()
 }
 
 // addFailoverRisks sets CanFailOver, which requires that the secondary is known to hold every acknowledged write.

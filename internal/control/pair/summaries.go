@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"twindisk/internal/control/peer"
-	"twindisk/internal/storage/format4/replica"
+	"twindisk/internal/storage/replica"
 )
 
 // summaries holds one node's summaries by volume ID.
-type summaries map[uint64]replica.Summary
+type summaries map[uint64]*replica.Summary
 
 // summaryList is the form in which summaries are sent.
 type summaryList []volumeSummary
@@ -21,15 +21,15 @@ type volumeSummary struct {
 
 func (s summaries) list() (list summaryList) {
 	for _, id := range slices.Sorted(maps.Keys(s)) {
-		list = append(list, volumeSummary{id, s[id]})
+		list = append(list, volumeSummary{id, *s[id]})
 	}
 	return list
 }
 
 func (l summaryList) index() summaries {
 	indexed := summaries{}
-	for _, entry := range l {
-		indexed[entry.ID] = entry.Summary
+	for index := range l {
+		indexed[l[index].ID] = &l[index].Summary
 	}
 	return indexed
 }
@@ -37,7 +37,7 @@ func (l summaryList) index() summaries {
 // ListAttachments implements peer.Attacher.
 func (l summaryList) ListAttachments() (attachments []peer.Attachment) {
 	for index := range l {
-		attachments = append(attachments, &l[index].Differences, &l[index].Marked, &l[index].Recorded)
+		attachments = append(attachments, &l[index].Dirty)
 	}
 	return attachments
 }

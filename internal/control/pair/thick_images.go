@@ -43,7 +43,7 @@ func (p *Pair) allocateImage(t *task.Task, v *volume, size int64) error {
 	if missingBytes := size - info.AllocatedBytes; missingBytes > usableBytes {
 		return fmt.Errorf("%s needs %s, and its file system can spare %s", path, humanize.IBytes(uint64(missingBytes)), humanize.IBytes(uint64(usableBytes)))
 	}
-	err = p.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.ReserveImage(t, offset, size) })
+	err = p.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Image.Reserve(t, offset, size) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil // Such a file system cannot reserve space.
 	}

@@ -16,13 +16,9 @@ import (
 func (p *Pair) createVerifier() {
 	options := &p.options
 	p.reporter = verify.NewReporter(verify.ReporterOptions{
-		Files: options.Files, Directory: options.MetadataDirectory, GetConnection: p.getConnection, IsOffline: options.Frontend == nil,
-		OnAdded: func(reports []divergence.Report) {
-			if options.Frontend != nil { // CompleteImages has none.
-				options.Frontend.ReportDivergences(reports)
-			}
-		},
-		Tasks: p.Scheduler, Registry: &p.registry, Logger: options.Logger, WallClock: options.WallClock,
+		Files: options.Files, Directory: options.MetadataDirectory, GetConnection: p.getConnection,
+		OnAdded: func(reports []divergence.Report) { options.Frontend.ReportDivergences(reports) },
+		Tasks:   p.Scheduler, Registry: &p.registry, Logger: options.Logger, WallClock: options.WallClock,
 	})
 	p.verifier = verify.NewScheduler(verify.Options{
 		Period: options.VerifyPeriod, Rate: options.VerifyRate, Node: verifiedNode{p}, Reporter: p.reporter,
@@ -103,7 +99,7 @@ func (n verifiedNode) StoreCursor(t *task.Task, c *peer.Connection) {
 	if c.Err() != nil {
 		return
 	}
-	if err := n.pair.checkpoint(t, n.pair.session, writtenVolumes); err != nil {
+	if err := n.pair.checkpoint(t, n.pair.session, comparedVolumes); err != nil {
 		c.Close(err)
 	}
 }

@@ -3,7 +3,7 @@ package pair
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"path/filepath"
 	"slices"
 
 	"twindisk/internal/base/task"
@@ -11,9 +11,8 @@ import (
 	"twindisk/internal/control/catalog"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/format4/logstate"
-	"twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/format4/writelog"
+	"twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
 )
 
 // This file gives the catalog its access to a volume's files.
@@ -26,16 +25,31 @@ func (o catalogOwner) ListMetadataPaths(id uint64) []string {
 	return o.pair.getPaths(id, "").ListMetadata()
 }
 
+func (o catalogOwner) ReadImageFile(t *task.Task, id uint64) (_ volumestate.ImageFile, sizeBytes int64, err error) {
+	p := o.pair
+	return p.shared.Store.ReadImageFile(t, p.Scheduler, id, p.getPaths(id, "").MetadataPrefix)
+}
+
 func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog.Image) (_ catalog.Volume, imageSize int64, err error) {
 	p := o.pair
 	v := &volume{pair: p, entry: entry, imagePath: image.Path}
-	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
-	v.Volume = replication.New(p.shared, p.takeScheduler(), rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	v.Volume = replication.New(p.shared, p.takeScheduler(), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	v.Replica.Image.IsThick = entry.Provisioning == admin.Thick
 	// The VMs of a primary outlast its daemon, and a refusal to start would restart them all on the peer.
-	v.Replica.MayBeOffline = p.isStarting() && p.machine.IsPrimary() && entry.ReadySize > 0
-	v.Replica.IsThick, v.Replica.ImageLookupErr = entry.Provisioning == admin.Thick, image.LookupErr
+	mayBeOffline := p.isStarting() && p.machine.IsPrimary() && entry.ReadySize > 0
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
-		imageSize, err = v.Replica.OpenFiles(t, !image.IsNamed)
+		if err = image.LookupErr; err == nil {
+			err = v.Replica.Image.Open(t, !image.IsNamed)
+		}
+		if err != nil && mayBeOffline {
+			v.Replica.Image.SetOffline(err)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// After an error, the image is unchecked.
+		_ = t.Offload(func() (err error) { v.ImageCheck.Opened, err = p.options.Files.Stat(image.Path); return err })
+		imageSize, err = v.Replica.Image.GetSize(t)
 		return err
 	})
 	if err != nil {
@@ -44,106 +58,74 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	return v, imageSize, nil
 }
 
-// getStoredLogOffset returns the superblock's lower bound for the volume's log.
-func (v *volume) getStoredLogOffset() writelog.Offset {
-	return writelog.Offset(v.pair.stored.LogOffsets[v.entry.ID])
+func (v *volume) getLayout(size int64) replica.Layout {
+	self := v.pair.options.Self
+	layout := replica.Layout{SizeBytes: size, IsSparse: v.entry.Provisioning == admin.Sparse, IsUnused: v.entry.ReadySize == 0}
+	layout.IsUnfinished = v.entry.IsUnfinishedOn(self) || v.entry.IsImporting
+	if v.entry.Paths[self] == "" {
+		layout.Image = volumestate.ImageFile{Name: filepath.Base(v.imagePath), Identity: v.ImageCheck.Opened.GetImageIdentity()}
+	}
+	return layout
 }
 
-func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content) error {
-	if content >= replica.NeedsResync && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
+func (v *volume) CreateReplica(t *task.Task, size int64, condition volumestate.Condition, erase bool) error {
+	if v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
 	}
-	v.pair.startGroupLog(t)
-	minOffset := v.getStoredLogOffset()
-	if v.entry.IsUnfinishedOn(v.pair.options.Self) || v.entry.IsImporting {
-		v.Replica.InitialStage = logstate.Unfinished
+	layout := v.getLayout(size)
+	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Create(t, layout, condition, erase) }); err != nil {
+		return err
 	}
+	return v.pair.watchImage(t, v, true)
+}
+
+func (v *volume) AllocateImage(t *task.Task) error {
+	size := v.entry.Size
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Image.WriteZeros(t, size, v.pair.isCancelled.Load) })
+}
+
+func (v *volume) OpenReplica(t *task.Task, size int64) error {
+	layout := v.getLayout(size)
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Open(t, layout) })
+}
+
+func (v *volume) GetHistory(t *task.Task) (history replica.History) {
+	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { history = v.Replica.GetHistory(); return nil })
+	return history
+}
+
+func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Image.Run(t, op) })
+}
+
+func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
+	if isReplaced {
+		v.pair.reportLostData("has found a missing or different image of volume " + v.entry.Name)
+	}
+	size := v.entry.Size
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		return v.Replica.Create(t, size, content, minOffset)
+		if isReplaced {
+			if err := v.Replica.SetCondition(t, volumestate.ImageReplaced); err != nil {
+				return err
+			}
+		}
+		if v.IsOffline() {
+			return nil
+		}
+		return v.Replica.ApplyMissedGrowth(t, size)
 	})
 	if err != nil {
 		return err
 	}
-	v.pair.reserveSpace(t, v, size)
-	v.isInitialized = true
-	return v.pair.watchImage(t, v)
-}
-
-func (v *volume) AllocateImage(t *task.Task) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Allocate(t, v.pair.isCancelled.Load) })
-}
-
-func (v *volume) CompleteImage(t *task.Task) error {
-	state := v.pair.machine.GetState()
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		if state.Record.IsForced && !state.IsRolledBack {
-			v.Replica.ConfirmLog() // A rejoin discards no write of a kept image.
-		}
-		return v.Replica.CompleteImage(t)
-	})
-}
-
-func (v *volume) OpenReplica(t *task.Task, size int64) error {
-	minOffset := v.getStoredLogOffset()
-	v.isInitialized = true
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Load(t, size, minOffset) })
-}
-
-func (v *volume) GetInitializedSize(t *task.Task) (size int64) {
-	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { size = v.Replica.GetInitializedSize(); return nil })
-	return size
-}
-
-func (v *volume) HasAdoptedContent(t *task.Task, size int64) (hasContent bool) {
-	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { hasContent = v.Replica.HasAdoptedContent(size); return nil })
-	return hasContent
-}
-
-func (v *volume) IsUnused(t *task.Task) (isUnused bool) {
-	_ = v.pair.runOnVolume(t, v, func(t *task.Task) error { isUnused = v.Replica.IsUnused(t); return nil })
-	return isUnused
-}
-
-func (v *volume) IsNeverCopied(t *task.Task) (isIncomplete bool) {
-	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { isIncomplete = v.Replica.IsIncomplete(); return nil })
-	return isIncomplete
-}
-
-func (v *volume) GetStage(t *task.Task) (stage logstate.Stage) {
-	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { stage = v.Replica.GetStage(); return nil })
-	return stage
-}
-
-func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.RunOnImage(t, op) })
-}
-
-func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
-	v.pair.startGroupLog(t)
-	if isReplaced {
-		v.pair.reportLostData("has found a missing or different image of volume " + v.entry.Name)
-	}
-	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Recover(t, isReplaced) }); err != nil {
-		return err
-	}
-	v.pair.reserveSpace(t, v, v.entry.Size)
-	return v.pair.watchImage(t, v)
-}
-
-func (v *volume) PermitOverwrite(t *task.Task) error {
-	return v.pair.runOnVolume(t, v, v.Replica.PermitOverwrite)
+	return v.pair.watchImage(t, v, false)
 }
 
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
-	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, size, isZeroed) }); err != nil {
-		return err
-	}
-	v.pair.reserveSpace(t, v, size)
-	return nil
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Resize(t, size, isZeroed) })
 }
 
 func (v *volume) MarkIncomplete(t *task.Task) error {
-	return v.pair.runOnVolume(t, v, v.Volume.MarkIncomplete)
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.SetCondition(t, volumestate.NeverCopied) })
 }
 
 func (v *volume) Publish(entry catalog.Entry) {
@@ -156,12 +138,8 @@ func (v *volume) Publish(entry catalog.Entry) {
 		p.volumes = slices.Insert(p.volumes, index, v)
 		policy := p.policy
 		v.Post(func() { v.SetPolicy(policy) })
-		p.updateGroupLog()
 		p.handleNewVolume()
 	}
 }
 
-func (v *volume) CloseReplica(t *task.Task) error {
-	defer v.pair.updateGroupLog() // A deleted volume may leave payloads.
-	return v.pair.closeVolume(t, v)
-}
+func (v *volume) CloseReplica(t *task.Task) error { return v.pair.closeVolume(t, v) }

@@ -5,11 +5,9 @@ import (
 	"slices"
 
 	"twindisk/internal/base/faultpoint"
-	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/catalog"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/platform/store"
 )
 
 // This file keeps the fault of one volume's files from stopping the other volumes.
@@ -19,7 +17,7 @@ func (v *volume) isAvailable() bool {
 	return v.entry.ReadySize > 0 && !v.IsOffline() && !v.lacksFirstCopy()
 }
 
-func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
+func (v *volume) IsOffline() bool { return v.Replica.Image.GetOfflineCause() != nil }
 
 // isComparable reports that a scan may compare and repair the volume's images.
 func (v *volume) isComparable() bool {
@@ -54,28 +52,10 @@ func (p *Pair) refuseWithOfflineVolume(s *session) error {
 	return fmt.Errorf("volume %s is offline on node %s", p.volumes[index].entry.Name, p.options.Self)
 }
 
-// reserveSpace follows the creation, opening or growth of a volume of sizeBytes. A status shows its failure.
-func (p *Pair) reserveSpace(t *task.Task, v *volume, sizeBytes int64) {
-	if p.options.ReserveSpace == nil {
-		return
-	}
-	space := p.getPaths(v.entry.ID, v.imagePath).GetSpace(v.entry.ID, sizeBytes)
-	if v.entry.Provisioning == admin.Sparse {
-		space.SparseImagePath = v.imagePath
-	}
-	v.spaceErr = t.Offload(func() error { return p.options.ReserveSpace(space) })
-}
-
-func (p *Pair) releaseSpace(t *task.Task, v *volume) {
-	if p.options.ReserveSpace != nil {
-		_ = t.Offload(func() error { return p.options.ReserveSpace(store.VolumeSpace{VolumeID: v.entry.ID}) }) // A release cannot fail.
-	}
-}
-
 // addVolumeFaults adds the faults of single volumes to status.
 func (p *Pair) addVolumeFaults(status *admin.Status) {
 	for _, v := range p.volumes {
-		if cause := v.Replica.GetOfflineCause(); cause != nil {
+		if cause := v.Replica.Image.GetOfflineCause(); cause != nil {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that and restart this node, or run `twindisk switchover`", v.entry.Name, cause))
 		}
 		if v.lacksFirstCopy() {
@@ -95,10 +75,6 @@ func (p *Pair) addVolumeFaults(status *admin.Status) {
 		if v.allocationErr != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf(
 				"thick volume %s is not fully allocated, so a full disk could fail its writes (%v): free space", v.entry.Name, v.allocationErr))
-		}
-		if v.spaceErr != nil {
-			status.Warnings = append(status.Warnings, fmt.Sprintf(
-				"a full data directory could stop volume %s (%v): free space, and restart this node", v.entry.Name, v.spaceErr))
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/replication"
-	"twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/metadata"
 )
 
@@ -27,10 +26,8 @@ type volume struct {
 	unsyncedCount int64
 	// hasDeferred means that the latest count found blocks that await a comparison in the background.
 	hasDeferred bool
-	// polled is what the latest poll found.
-	polled volumeStatus
-	// isInitialized means that the volume has had a write log, whose tail must outlast it.
-	isInitialized bool
+	// hasProgress means that it found compared blocks that have yet to leave the dirty set.
+	hasProgress bool
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
 	// isMirroring means that this task is an adoption which has checked its origin, so the peer's image may be overwritten.
@@ -39,8 +36,6 @@ type volume struct {
 	// imagePath is where the image was opened, and isUnlinked means that the path no longer leads to it.
 	imagePath  string
 	isUnlinked bool
-	// spaceErr is why the metadata may need more space than is reserved for it.
-	spaceErr error
 	// allocatedSize is the length of the thick image's prefix that is known to have no hole, and allocationErr is why it cannot grow.
 	allocatedSize int64
 	allocationErr error
@@ -90,11 +85,6 @@ func (p *Pair) runOnVolumes(t *task.Task, body func(t *task.Task, v *volume) err
 	})
 }
 
-// removeTail frees the volatile tail of a volume that does not exist. A reboot removes one that stays.
-func (p *Pair) removeTail(id uint64) {
-	p.Offload(func() { _ = p.options.Volatile.Remove(replica.GetTailName(id)) }, func() {})
-}
-
 func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	p.volumes = slices.DeleteFunc(p.volumes, func(other *volume) bool { return other == v })
 	v.isClosing.Store(true)
@@ -105,10 +95,6 @@ func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
 	err := t.Call(v.Scheduler, v.Close)
 	p.imageChecker.RemoveVolume(v.entry.ID)
-	p.releaseSpace(t, v)
 	p.freeSchedulers = append(p.freeSchedulers, v.Scheduler)
-	if !v.isInitialized {
-		p.removeTail(v.entry.ID)
-	}
 	return err
 }

@@ -48,6 +48,9 @@ func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
 			p.session.SendHeartbeat()
 		}
 		if !p.stopping {
+			if err == nil {
+				p.checkPublishedPosition(&snapshot)
+			}
 			p.machine.ObserveWitness(snapshot, err, p.Now())
 			p.step()
 		}

@@ -48,7 +48,7 @@ type Hello struct {
 	IsServing bool `json:"is_serving,omitzero"`
 	// NeedsComparison means that the sender is diverged, and has yet to compare its images with the receiver's.
 	NeedsComparison bool `json:"needs_comparison,omitzero"`
-	// SyncedPositions holds, by volume ID, the position that the sender knows the receiver to have synced.
+	// SyncedPositions holds, by volume ID, the position that the sender knows the receiver to hold durably.
 	SyncedPositions map[uint64]uint64 `json:"synced_positions,omitzero"`
 	// Settings holds the configuration values that should be equal on both nodes.
 	Settings map[string]string `json:"settings,omitzero"`
@@ -69,18 +69,8 @@ type Health struct {
 	DeferredVolumeCount int `json:"deferred_volume_count,omitzero"`
 	// UnlinkedImage is the path of an open image of the sender that was removed or replaced.
 	UnlinkedImage string `json:"unlinked_image,omitzero"`
-	// WriteHistory decides whether a repair waits for the quarantine.
-	WriteHistory WriteHistory `json:"write_history,omitzero"`
 	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.
 	CertificateExpiry int64 `json:"certificate_expiry,omitzero"`
-}
-
-// WriteHistory says whose images may hold acknowledged writes that no metadata lists.
-type WriteHistory struct {
-	// IsKnown is indexed by node, and means that the sender can rule that out.
-	IsKnown [2]bool `json:"is_known"`
-	// IsVerified means that the sender has found all images of both nodes good. It ends once IsKnown is set for both.
-	IsVerified bool `json:"is_verified,omitzero"`
 }
 
 // Heartbeat is the part of a received message that concerns membership.

@@ -43,8 +43,6 @@ type ReporterOptions struct {
 	Directory string
 	// GetConnection returns the connection to the peer, or nil.
 	GetConnection func() *peer.Connection
-	// IsOffline means that OnAdded reaches nobody, so provisional reports stay unannounced until the node starts.
-	IsOffline bool
 	// OnAdded receives the reports that are more than a repeat. It runs outside the loop.
 	OnAdded   func([]divergence.Report)
 	Tasks     *task.Scheduler
@@ -319,9 +317,7 @@ func (r *Reporter) addToLog(reports, provisional []divergence.Report, expiredUnt
 func (r *Reporter) runMaintenance(t *task.Task) {
 	previousTime := r.latestTime
 	for needsCount := true; ; t.Sleep(maintenanceInterval) {
-		if !r.options.IsOffline {
-			r.expiredUntil, previousTime = previousTime, r.latestTime
-		}
+		r.expiredUntil, previousTime = previousTime, r.latestTime
 		if r.storeErr != nil || r.log.HasUnannounced(r.expiredUntil) {
 			r.startStoring()
 		}

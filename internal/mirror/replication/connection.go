@@ -70,6 +70,24 @@ func (j Join) HasSource() bool {
 	return roles[local] == recovery.PeerListed || roles[remote] == recovery.PeerListed
 }
 
+// AreBothCurrent reports that both replicas are known to hold every acknowledged write.
+func (j Join) AreBothCurrent() bool {
+	return getRole(j.Own, j.Peer, j.IsListed) == recovery.PeerListed && getRole(j.Peer, j.Own, j.IsPeerListed) == recovery.PeerListed
+}
+
+// AfterPromotion returns j for a pair in which this node, or else its peer, was forcibly promoted.
+// The operator has accepted that the promoted node lacks writes, and the other is no source.
+func (j Join) AfterPromotion(isPromoted bool) Join {
+	own, peer := *j.Own, *j.Peer
+	if isPromoted {
+		peer.PeerPosition = 0
+	} else {
+		own.PeerPosition = 0
+	}
+	j.Own, j.Peer = &own, &peer
+	return j
+}
+
 // GetSeriesStart returns the position from which both replicas continue.
 func (j Join) GetSeriesStart() replica.Position {
 	return max(j.Own.Position, j.Peer.Position).GetNextSeries()
@@ -77,11 +95,11 @@ func (j Join) GetSeriesStart() replica.Position {
 
 // JoinPeer follows BeginMerge on both nodes. It changes neither image.
 func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
-	switch roles := join.getRoles(); {
+	switch {
 	case join.Own.IsRolledBack(join.Peer):
 		v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
 		err = v.SetCondition(t, volumestate.RolledBack)
-	case roles == [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed}:
+	case join.AreBothCurrent():
 		err = v.Replica.Adopt(t, join.Peer)
 	}
 	if err == nil {
@@ -204,7 +222,7 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 
 // handleDiskError returns err, and gives up the disk unless this node is the only authority.
 func (v *Volume) handleDiskError(err error) error {
-	if err != nil && !v.policy.IsListedAlone() {
+	if err != nil && !v.policy.IsSoleAuthority {
 		v.failDisk(err)
 	}
 	return err

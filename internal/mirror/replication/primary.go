@@ -124,11 +124,11 @@ func (p *primary) prepareWaiting(t *task.Task) {
 		return nil
 	})
 	err := v.failure
-	if err == nil || v.policy.IsListedAlone() {
+	if err == nil || v.policy.IsSoleAuthority {
 		err = v.Replica.MakeRoom(t)
 	}
 	p.isPreparing = false
-	if err != nil && !v.policy.IsListedAlone() {
+	if err != nil && !v.policy.IsSoleAuthority {
 		v.failDisk(err) // The peer takes over, and that aborts the requests.
 		return
 	}
@@ -193,7 +193,7 @@ func (p *primary) advance(op *operation) {
 	case op.needsPublication() && !v.shared.isPublished(op.logEnd):
 		v.awaitPublication()
 	// A listed peer that has completed the write cannot have taken over. An excluded one proves nothing.
-	case op.isMirrored && (!v.policy.IsListedAlone() || faultpoint.IsActive("acknowledge-mirrored-without-lease")) || v.hasLease():
+	case op.isMirrored && (!v.policy.IsSoleAuthority || faultpoint.IsActive("acknowledge-mirrored-without-lease")) || v.hasLease():
 		p.finishAttempt(op, nil)
 	default:
 		p.pollLease()
@@ -208,7 +208,7 @@ func (p *primary) closeRecord(op *operation) {
 		v.caller.scheduleClose()
 		v.comparison.noteEqual(op.header.Blocks)
 	}
-	if v.policy.IsListedAlone() && !faultpoint.IsActive("acknowledge-before-close") {
+	if v.policy.IsSoleAuthority && !faultpoint.IsActive("acknowledge-before-close") {
 		p.startSync(op)
 	} else {
 		op.step, op.logEnd = stepClosed, v.Replica.GetLogEnd()
@@ -218,9 +218,7 @@ func (p *primary) closeRecord(op *operation) {
 
 // needsPublication reports that only the witness could show a restore that undoes op.
 func (op *operation) needsPublication() bool {
-	v := op.volume
-	return (op.isFlush() && !op.request.IsBarrier || op.isFUA) && v.policy.IsListedAlone() && v.shared.RequestPublication != nil &&
-		!faultpoint.IsActive("flush-before-publication")
+	return (op.isFlush() && !op.request.IsBarrier || op.isFUA) && op.volume.policy.PublishesFlushes && !faultpoint.IsActive("flush-before-publication")
 }
 
 // resolveFailure decides the result of an attempt that has failed on either node.
@@ -229,7 +227,7 @@ func (p *primary) resolveFailure(op *operation) {
 	switch {
 	case op.localErr == nil:
 		v.caller.failPeer(peerStatus) // The request completes on this node alone, once the peer is excluded.
-	case v.policy.IsListedAlone() || op.step == stepWritten && errors.Is(op.localErr, unix.ENOSPC) && peerStatus == wire.StatusNoSpace:
+	case v.policy.IsSoleAuthority || op.step == stepWritten && errors.Is(op.localErr, unix.ENOSPC) && peerStatus == wire.StatusNoSpace:
 		if op.step == stepWritten {
 			v.abandonRecord(op)
 		}

@@ -292,7 +292,7 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 	case !run.isUnsynced:
 		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", run.blocks.First, "error", err)
 		return nil
-	case isLocalFailure && !v.policy.IsListedAlone():
+	case isLocalFailure && !v.policy.IsSoleAuthority:
 		v.failDisk(err)
 	case isLocalFailure && run.needsCopy && !run.isOpen && r.getAuthority() == local:
 		// This node cannot be excluded until the peer is listed, so the resync must finish. The local table rejects the local copy.

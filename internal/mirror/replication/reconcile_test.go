@@ -26,7 +26,7 @@ func TestSoleNodeDecidesNoBlockOnceItIsOutdated(t *testing.T) {
 				require.NoError(t, f.run(func(t *task.Task) error { return v.SetCondition(t, volumestate.RolledBack) }))
 			}
 			err := f.run(func(t *task.Task) error {
-				v.SetPolicy(Policy{Permission: membership.Permission{Serve: true, IsStandalone: true, RequiresSyncBeforeAck: true}})
+				v.SetPolicy(Policy{Permission: membership.Permission{Serve: true, IsStandalone: true, IsSoleAuthority: true}})
 				_, err := v.Reconcile(t, Job{Blocks: testBlocks, Buffer: bufferpool.AllocateAligned(block.Size), LocalOnly: true})
 				return err
 			})

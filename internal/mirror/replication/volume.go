@@ -77,8 +77,8 @@ type Shared struct {
 	// copies obsolete, and returns once their reports are durably marked as repaired.
 	ResolveUndecidedReports func(t *task.Task, volume string, blocks rangeset.Range)
 
-	// RequestPublication, unless it is nil, asks for the log's position to be stored at the witness. done then
-	// runs on any goroutine, after PublishedOffset has been raised. Any goroutine may call it.
+	// RequestPublication asks for the log's position to be stored at the witness. done then
+	// runs on any goroutine, after an attempt to raise PublishedOffset. Any goroutine may call it.
 	RequestPublication func(done func())
 	// PublishedOffset is the highest wal.Offset that the witness holds.
 	PublishedOffset atomic.Uint64
@@ -111,10 +111,9 @@ type Policy struct {
 	Refusing bool
 	// RequiresPeer forbids writes without a link even where membership allows them.
 	RequiresPeer bool
+	// PublishesFlushes makes a flush or a FUA write wait until the witness holds the log's position.
+	PublishesFlushes bool
 }
-
-// IsListedAlone reports that the witness lists no other node, as during a resync.
-func (p Policy) IsListedAlone() bool { return p.RequiresSyncBeforeAck }
 
 // Volume is one volume on one node, in either role. Except where a comment says
 // otherwise, only its scheduler's executor may use it.
@@ -209,18 +208,21 @@ func (v *Volume) SetPolicy(policy Policy) {
 	v.resume()
 }
 
+// ClassifyDiskError returns an error with the text of err. It matches only ErrDiskFull, and only if err means that.
+func ClassifyDiskError(err error) error {
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, ErrDiskFull) {
+		return ErrDiskFull
+	}
+	return errors.New(err.Error())
+}
+
 // failDisk asks the node to stop using its disk.
 func (v *Volume) failDisk(err error) {
-	previous, isFull := v.failure, errors.Is(err, unix.ENOSPC) || errors.Is(err, ErrDiskFull)
-	if previous != nil && (isFull || !errors.Is(previous, ErrDiskFull)) {
-		return
+	cause := ClassifyDiskError(err)
+	if v.failure == nil || errors.Is(v.failure, ErrDiskFull) && !errors.Is(cause, ErrDiskFull) {
+		v.failure = fmt.Errorf("volume %s: %w", v.name, cause)
+		v.shared.OnDiskFailure(v.failure)
 	}
-	cause := ErrDiskFull
-	if !isFull {
-		cause = errors.New(err.Error())
-	}
-	v.failure = fmt.Errorf("volume %s: %w", v.name, cause)
-	v.shared.OnDiskFailure(v.failure)
 }
 
 // IsCurrent reports that the replica may serve without a link. Any goroutine may call it.

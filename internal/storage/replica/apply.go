@@ -72,6 +72,9 @@ func (r *Replica) closeBlocks(record Record, flags entryFlags) {
 
 func (r *Replica) storeResult(record Record, flags entryFlags) {
 	r.storeSums(record)
+	if newest := &r.state.NewestWrites; len(record.Sums) > 0 {
+		newest[record.Position%Position(len(newest))] = uint32(record.Blocks.First + 1)
+	}
 	if flags&flagBad != 0 {
 		r.state.Bad.Add(record.Blocks)
 	} else if !r.state.Bad.IsEmpty() {

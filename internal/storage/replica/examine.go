@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/base/block"
@@ -59,6 +61,18 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		}
 	}
 	return copies
+}
+
+// ListNewestWrites returns the first blocks of some of the latest writes, newest first.
+func (r *Replica) ListNewestWrites() (indexes []int64) {
+	newest := &r.state.NewestWrites
+	for age := range Position(len(newest)) {
+		index := int64(newest[(r.position-age)%Position(len(newest))]) - 1
+		if r.GetBlocks().Contains(index) && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // hashBlocks reads blocks into buffer, and enters in copies what their content alone tells. It returns false if it declines.

@@ -19,8 +19,10 @@ type Layout struct {
 	SizeBytes int64
 	// IsSparse means that the checksums of a range are allocated only before its first write.
 	IsSparse bool
-	// IsUnfinished means that no guest has used the volume, whose creation or import has yet to end.
-	IsUnfinished bool
+	// IsUnused means that no client has used the volume, and IsUnfinished that its creation or import has yet to end on this node.
+	IsUnused, IsUnfinished bool
+	// Image is what ReadImageFile returns after Create.
+	Image volumestate.ImageFile
 }
 
 // Create durably replaces the metadata by that of a new replica in condition, and extends the image. With erase
@@ -36,6 +38,7 @@ func (r *Replica) Create(t *task.Task, layout Layout, condition volumestate.Cond
 		if !erase {
 			r.forgetSums(r.GetBlocks(), condition == volumestate.RolledBack)
 		}
+		r.state.Image = layout.Image
 		if layout.IsUnfinished {
 			r.state.Stage = volumestate.Unfinished
 		}
@@ -109,7 +112,7 @@ func (r *Replica) loadState(t *task.Task, layout Layout, tableID uint64) (loss, 
 			return nil, err
 		}
 		r.hasLostState = true
-		r.forgetSums(r.GetBlocks(), !layout.IsUnfinished)
+		r.forgetSums(r.GetBlocks(), !layout.IsUnused)
 		return err, nil
 	} else if err != nil {
 		return nil, err
@@ -183,6 +186,15 @@ func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
 	}
 	r.blockCount = blockCount
 	return nil
+}
+
+// ReadImageFile returns Layout.Image and Layout.SizeBytes of a closed replica, on the loop of scheduler.
+func (s *Store) ReadImageFile(t *task.Task, scheduler *task.Scheduler, volumeID uint64, metadataPrefix string) (volumestate.ImageFile, int64, error) {
+	state, err := volumestate.Open(t, s.GetStateOptions(scheduler, volumeID, metadataPrefix))
+	if err != nil {
+		return volumestate.ImageFile{}, 0, err
+	}
+	return state.Image, state.GetBlockCount() * block.Size, state.Close(t)
 }
 
 // Close closes the files of a replica without operations in flight. It stores nothing.

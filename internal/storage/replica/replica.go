@@ -21,6 +21,7 @@ package replica
 import (
 	"sync/atomic"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/fifo"
 	"twindisk/internal/base/prefetch"
 	"twindisk/internal/base/rangeset"
@@ -48,6 +49,11 @@ type Paths struct {
 
 // ListMetadata returns the paths of all metadata files.
 func (p Paths) ListMetadata() []string { return volumestate.ListPaths(p.MetadataPrefix) }
+
+// GetMaxMetadataBytes returns an upper bound for the metadata of a volume of sizeBytes.
+func GetMaxMetadataBytes(sizeBytes int64) int64 {
+	return volumestate.GetMaxSize(sizeBytes / block.Size)
+}
 
 // Replica is one node's copy of a volume. Except where a comment says otherwise, only its scheduler's executor may use it.
 type Replica struct {
@@ -102,6 +108,7 @@ func (r *Replica) GetLogEnd() wal.Offset { return max(r.lastOffset+1, r.store.su
 func (r *Replica) AddWorkingSet(s *prefetch.Set) {
 	prefetch.Add(s, r)
 	prefetch.Add(s, r.writer)
+	prefetch.Add(s, &r.state.NewestWrites)
 	prefetch.Add(s, &r.state.Bad)
 	prefetch.Add(s, &r.state.Table)
 	prefetch.AddSliceStart(s, &r.encoded)

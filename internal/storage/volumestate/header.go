@@ -53,6 +53,12 @@ type CleanStop struct {
 	Unchecked   rangeset.Range `json:"unchecked,omitzero"`
 }
 
+// ImageFile identifies a file in the directory of the images.
+type ImageFile struct {
+	Name     string `json:"name"`
+	Identity string `json:"identity"`
+}
+
 // Header is the part of a state that has a constant size. It is stored as JSON, whole in every commit.
 type Header struct {
 	Condition Condition `json:"condition"`
@@ -63,8 +69,12 @@ type Header struct {
 	// ReplayOffset is the offset in the node's log from which records still apply to this state.
 	ReplayOffset uint64 `json:"replay_offset"`
 	// LogRun and LogOffset are a position that the node's log had durably reached.
-	LogRun    uint64    `json:"log_run"`
-	LogOffset uint64    `json:"log_offset"`
+	LogRun    uint64 `json:"log_run"`
+	LogOffset uint64 `json:"log_offset"`
+	// NewestWrites holds a closed write's first block plus 1, at the index of its position modulo the length.
+	NewestWrites [32]uint32 `json:"newest_writes"`
+	// Image is the file for which the state was created, unless an operator has named that.
+	Image     ImageFile `json:"image,omitzero"`
 	Stage     Stage     `json:"stage,omitzero"`
 	CleanStop CleanStop `json:"clean_stop,omitzero"`
 	// BackupIDs names the backup at which each set of State.Changed began, or holds 0.

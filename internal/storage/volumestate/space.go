@@ -27,6 +27,13 @@ func getMaxBaseSize(blockCount, segmentCount int64) int64 {
 	return maxHeaderSize + regularSize + bitmapSize + checksum.GetMaxSummarySize(segmentCount)
 }
 
+// GetMaxSize returns the total size of the files of a volume with blockCount blocks, once all of it is allocated.
+func GetMaxSize(blockCount int64) int64 {
+	const areaCount, copyCount = 2, 2
+	segmentCount := divideRoundingUp(blockCount, checksum.SegmentBlockCount)
+	return copyCount * (segmentCount*checksum.SegmentSize + areaCount*getMaxBaseSize(blockCount, segmentCount))
+}
+
 // findSegments returns the segments of the table that hold the sums of blocks.
 func findSegments(blocks rangeset.Range) rangeset.Range {
 	const size = checksum.SegmentBlockCount

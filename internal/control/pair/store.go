@@ -1,0 +1,91 @@
+package pair
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/mirror/replication"
+	"twindisk/internal/storage/replica"
+)
+
+// This file runs the node's log, on a loop of its own.
+
+// LogName is the first file of the log in the metadata directory.
+const LogName = "log"
+
+// logState is the control loop's part of the log.
+type logState struct {
+	// isMirrored is the latest setting that the log has taken, unless that is nil. isSwitching means that a task changes it.
+	isMirrored  *bool
+	isSwitching bool
+	isStarted   bool
+}
+
+func (p *Pair) openLog(t *task.Task) (err error) {
+	options := &p.options
+	var seed [32]byte
+	for index := range seed {
+		seed[index] = byte(options.Random.Uint32())
+	}
+	p.shared.Store, err = replica.OpenStore(t, task.NewScheduler(options.NewExecutor()), replica.Options{
+		Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger,
+		LogPath: p.getMetadataPath(LogName), LogSize: cmp.Or(options.LogSize, replica.DefaultLogSize),
+		DiskID: p.stored.Membership.Disk, Random: rand.NewChaCha8(seed).Uint64, DiskTimeout: options.DiskTimeout,
+		OnFailure: func(err error) { p.Post(func() { p.handleLogFailure(err) }) },
+	})
+	if err != nil {
+		p.shared.Store = nil
+		return err
+	}
+	// The error may pass, whereas the loss of the only listed log takes a forced promotion.
+	if loss := p.shared.Store.GetLogLoss(); errors.Is(loss, unix.EIO) && p.isListedAlone() {
+		return fmt.Errorf("%w; check the disk, or remove both files of the log and run `twindisk promote --force`", loss)
+	}
+	return nil
+}
+
+func (p *Pair) isListedAlone() bool {
+	hello := p.machine.GetHello()
+	return hello.State.Record.Degraded && hello.IsListed()
+}
+
+// startLog makes the log writable, and erases it if it is lost. Every volume must be open.
+func (p *Pair) startLog(t *task.Task) error {
+	if err := p.shared.Store.Start(t); err != nil {
+		return fmt.Errorf("start the log: %w", err)
+	}
+	p.log.isStarted = true
+	p.step()
+	return nil
+}
+
+// handleLogFailure lets the peer carry on. The only authority keeps serving, and fails the writes that it cannot log.
+func (p *Pair) handleLogFailure(err error) {
+	if !p.policy.IsSoleAuthority && !p.stopping {
+		p.failDisk(replication.ClassifyDiskError(err))
+	}
+}
+
+// updateLog is a part of each step. The log has two files while no peer mirrors it.
+func (p *Pair) updateLog() {
+	if position := p.shared.Store.GetLogPosition(); p.log.isStarted || p.shared.Store.GetLogLoss() == nil {
+		p.machine.SetLogPosition(position.Run, uint64(position.Offset))
+	}
+	isMirrored, state := p.machine.IsPrimary() && p.machine.GetState().Record.Degraded, &p.log
+	if !state.isStarted || state.isSwitching || p.stopping || state.isMirrored != nil && *state.isMirrored == isMirrored {
+		return
+	}
+	state.isSwitching = true
+	p.Go(func(t *task.Task) {
+		if state.isMirrored = &isMirrored; p.shared.Store.SetMirrored(t, isMirrored) != nil {
+			state.isMirrored = nil
+			t.Sleep(storeRetryDelay)
+		}
+		state.isSwitching = false
+	})
+}
