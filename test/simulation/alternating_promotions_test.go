@@ -44,7 +44,7 @@ func TestAlternatingPromotionsMixNoVersionsOfUnfinishedCopy(t *testing.T) {
 		c.awaitSoleRole(c.primary, recoveryTimeout)
 		requireNoError(c.writeBlocks(c.primary, returningName, 0, 2))
 		requireNoError(c.writeBlocks(c.primary, returningName, lastReturningBlock, 1))
-		c.RunFor(writeBackTime)
+		c.RunFor(commitTime)
 		expected := map[int64][]byte{0: c.copyReturningBlock(0), 1: c.copyReturningBlock(1), lastReturningBlock: c.copyReturningBlock(lastReturningBlock)}
 
 		c.Witness.SetDown(true)

@@ -11,7 +11,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -161,7 +160,7 @@ func (h *blockHistory) runOfflineStep(action string, id block.NodeID) {
 		h.backups[id] = []backup{latest}
 		h.damageFiles(id, staleFile, listFiles(".checksums")...)
 	case "remove state":
-		h.damageFiles(id, missingFile, listFiles(".state")...)
+		h.damageFiles(id, missingFile, listFiles(".checkpoint")...)
 	default:
 		require(false, "unknown action %q", action)
 	}
@@ -243,6 +242,7 @@ func (h *blockHistory) applyEffect(id block.NodeID, effect string, previous []by
 		split := block.SectorSize * (2 + int(id^h.primary))
 		content = slices.Concat(content[:split], previous[split:])
 		h.addContent("tear of "+h.getNodeName(id), content)
+		h.oracle.noteTear(id, getImagePath(h.block.volume), h.block.index)
 	default:
 		require(effect == "", "unknown effect %q", effect)
 	}
@@ -256,10 +256,8 @@ func (h *blockHistory) setCopy(id block.NodeID, content []byte) {
 // runRepair repairs the block. A refusal is part of the outcome.
 func (h *blockHistory) runRepair(spec admin.RepairSpec) {
 	h.awaitAttachment()
-	content := h.oracle.getCopy(spec.Source, h.block)
-	if spec.AcceptsLoss && !spec.DryRun && content != nil && h.block.lostAt != 0 {
-		h.histories[h.block.volume].addContent(h.block.index, content, h.Now())
-		h.block.allowCause(divergence.AcceptedLoss, nodeA, nodeB)
+	if spec.AcceptsLoss && !spec.DryRun {
+		h.oracle.noteAcceptedLoss(volumeRange{h.block.volume, h.block.index * block.Size, block.Size}, spec.Source)
 	}
 	spec.Scope = admin.Scope{Volume: h.block.volume, Offset: h.block.index * block.Size, Length: block.Size}
 	err := h.runCommand(h.record.Primary, func(t *task.Task, p *pair.Pair) error {

@@ -24,7 +24,7 @@ func (c *scenario) changeCatalog(id block.NodeID) world.DiskSnapshot {
 	c.createVolume("added", 1<<20)
 	requireNoError(c.writeBlocks(primary, "grown", grownBlock, 1))
 	requireNoError(c.writeBlocks(primary, "added", 0, 1))
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	return backup
 }
 
@@ -84,7 +84,7 @@ func TestSoleNodeWithStaleCatalogServesOnlyWhenForced(t *testing.T) {
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 		c.requireReadable("grown", grownBlock*block.Size, block.Size)
 		require(!slices.ContainsFunc(c.getStatus(c.primary).Volumes, func(v admin.Volume) bool { return v.Name == "added" }), "no catalog lists the volume")
-		c.requireOnDisk("the image of a volume that no catalog lists", c.primary, "added", 0, block.Size, false, anyWrite)
+		c.requireOnDisk("the image of a volume that no catalog lists", c.primary, "added", 0, block.Size, anyWrite)
 	})
 }
 
@@ -93,7 +93,7 @@ func TestSoleNodeThatLostCatalogAndVolumeMetadataServesOnlyWhenForced(t *testing
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		c.crash(c.primary)
-		for _, suffix := range []string{catalogPath, ".state"} {
+		for _, suffix := range []string{catalogPath, ".checkpoint"} {
 			c.editFirstBlock(c.primary, suffix, damageEnvelope)
 			c.editFirstBlock(c.primary, suffix+metadata.MirrorSuffix, damageEnvelope)
 		}
@@ -111,8 +111,8 @@ func TestVolumeThatOnlyOutdatedPeerHasReturnsAfterForcedPromotion(t *testing.T) 
 		c.stop(c.secondary)
 		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.secondary) })
 		c.awaitSoleServer(c.primary, 2*time.Second)
-		c.editFirstBlock(c.secondary, ".state", damageEnvelope)
-		c.editFirstBlock(c.secondary, ".state"+metadata.MirrorSuffix, damageEnvelope)
+		c.editFirstBlock(c.secondary, ".checkpoint", damageEnvelope)
+		c.editFirstBlock(c.secondary, ".checkpoint"+metadata.MirrorSuffix, damageEnvelope)
 		c.crash(c.primary)
 		c.Hosts[c.primary].Disk.Restore(backup)
 		c.isIdle = true
@@ -125,7 +125,7 @@ func TestVolumeThatOnlyOutdatedPeerHasReturnsAfterForcedPromotion(t *testing.T) 
 		c.discardLocalWrites(c.secondary)
 		c.awaitInSync()
 		c.requireIdentical("added", 0, 1)
-		c.requireOnDisk("the returned volume", c.primary, "added", 0, block.Size, false, anyWrite)
+		c.requireOnDisk("the returned volume", c.primary, "added", 0, block.Size, anyWrite)
 	})
 }
 
@@ -142,7 +142,7 @@ func TestUnfinishedVolumeWithLostMetadataNeedsNoOperator(t *testing.T) {
 		requireErrorText(createVolume(true), "repeat the command")
 		c.crash(c.primary)
 		for _, path := range disk.ListPaths() {
-			if !slices.Contains(earlierPaths, path) && strings.Contains(path, ".state") {
+			if !slices.Contains(earlierPaths, path) && strings.Contains(path, ".checkpoint") {
 				disk.RemoveFile(path)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// wideVolumeSize holds many intent regions, of which the hot areas keep only two marked.
+	// wideVolumeSize holds many regions, each with one cold block.
 	wideVolumeSize = 6 << 30
 	regionBlocks   = 512 << 20 / block.Size
 	// unwrittenBlock is a hole that only faults change.
@@ -35,6 +35,9 @@ func startCheckedRun(s *simulation, namedVolumes ...string) *checkedRun {
 	for _, name := range volumeNames {
 		r.createWideVolume(name)
 	}
+	if s.hasSmallVolumes {
+		r.createSmallVolumes()
+	}
 	if s.DrawBool(0.5) {
 		requireNoError(r.executeSwitchover(nodeA))
 	}
@@ -55,7 +58,7 @@ func startDegradedAdoption(s *simulation) *checkedRun {
 	r.primary, r.secondary = nodeA, nodeB
 	r.stopAndWait(nodeB)
 	r.awaitSoleRole(nodeA, 5*time.Second)
-	r.oracle.noteMetadataLoss(nodeB, 0) // It does not know the volumes.
+	r.oracle.noteStoreLoss(nodeB, backup{}) // It does not know the volumes.
 	for _, name := range volumeNames {
 		for _, index := range r.listWrittenColdBlocks() {
 			r.lastStamp++
@@ -67,7 +70,7 @@ func startDegradedAdoption(s *simulation) *checkedRun {
 			r.Hosts[nodeA].Disk.SetBlock(getImagePath(name), index, content)
 			r.histories[name].add(w)
 			r.oracle.noteWriteStart(name, w)
-			r.oracle.getBlock(name, index).newest = content
+			r.oracle.getBlock(name, index).copies[nodeA].content = content
 			r.oracle.noteWriteEnd(name, w)
 		}
 		r.createWideVolume(name)
@@ -115,46 +118,48 @@ func (r *checkedRun) createWideVolume(name string) {
 		}
 	}
 	requireNoError(r.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, admin.Operation{}) }))
-	for _, volume := range r.getStatus(nodeA).Volumes {
-		r.oracle.logPaths[volume.Name] = fmt.Sprintf("%svolumes/%016x.log", metadataDirectory, volume.ID)
+	r.noteStatePaths()
+}
+
+func (r *checkedRun) noteStatePaths() {
+	for _, volume := range r.getStatus(r.record.Primary).Volumes {
+		r.oracle.statePaths[volume.Name] = fmt.Sprintf("%svolumes/%016x", metadataDirectory, volume.ID)
 	}
 }
 
-// executeAll runs requests of every volume at once on the primary, and calls check with each reply.
-func (r *checkedRun) executeAll(op block.Op, indexes []int64, check func(volume string, request *block.Request)) {
-	remaining := len(volumeNames) * len(indexes)
-	for _, name := range volumeNames {
-		a := r.nodes[r.record.Primary].attachments[name]
-		require(a != nil, "node %s does not export %s", r.record.Primary, name)
-		a.Executor.Post(func() {
-			for _, index := range indexes {
-				request := &block.Request{Op: op, Offset: index * block.Size, Length: block.Size}
-				r.submit(a, request, func() { remaining--; check(name, request) })
-			}
-		})
+// executeAll runs a request for each of blocks at once on the primary, and calls check with each reply.
+func (r *checkedRun) executeAll(op block.Op, blocks []*blockState, check func(b *blockState, err error)) {
+	remaining := len(blocks)
+	for _, b := range blocks {
+		a := r.nodes[r.record.Primary].attachments[b.volume]
+		require(a != nil, "node %s does not export %s", r.record.Primary, b.volume)
+		request := &block.Request{Op: op, Offset: b.index * block.Size, Length: block.Size}
+		a.Executor.Post(func() { r.submit(a, request, func() { remaining--; check(b, request.Err) }) })
 	}
 	require(r.RunUntil(recoveryTimeout, func() bool { return remaining == 0 }), "%d requests were never answered", remaining)
 }
 
-// writeAndFlush writes the blocks at indexes of every volume.
+// writeAndFlush writes the blocks at indexes of each main volume.
 func (r *checkedRun) writeAndFlush(indexes ...int64) {
-	requireSuccess := func(_ string, request *block.Request) { requireNoError(request.Err) }
-	r.executeAll(block.OpWrite, indexes, requireSuccess)
-	r.executeAll(block.OpFlush, []int64{0}, requireSuccess)
+	requireSuccess := func(_ *blockState, err error) { requireNoError(err) }
+	r.executeAll(block.OpWrite, r.listMainBlocks(indexes...), requireSuccess)
+	r.executeAll(block.OpFlush, r.listMainBlocks(0), requireSuccess)
 }
 
-func (r *checkedRun) listTrackedIndexes() (indexes []int64) {
-	for _, b := range r.oracle.blocks[volumeNames[0]] {
-		indexes = append(indexes, b.index)
+func (r *checkedRun) listMainBlocks(indexes ...int64) (blocks []*blockState) {
+	for _, name := range volumeNames {
+		for _, index := range indexes {
+			blocks = append(blocks, r.oracle.getBlock(name, index))
+		}
 	}
-	return indexes
+	return blocks
 }
 
-// readAllBlocks returns the blocks that are unreadable, each of which must have lost its last intact copy or await a bad sector.
+// readAllBlocks returns the blocks that are unreadable, each of which must have lost its last intact copy.
 func (r *checkedRun) readAllBlocks() (lostBlocks []*blockState) {
-	r.executeAll(block.OpRead, r.listTrackedIndexes(), func(volume string, request *block.Request) {
-		if b := r.oracle.getBlock(volume, request.Offset/block.Size); request.Err != nil {
-			require(b.lostAt != 0 || r.oracle.awaitsBadSector(b), "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, volume, r.record.Primary, request.Err)
+	r.executeAll(block.OpRead, r.oracle.allBlocks, func(b *blockState, err error) {
+		if err != nil {
+			require(b.lostAt != 0, "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, b.volume, r.record.Primary, err)
 			lostBlocks = append(lostBlocks, b)
 		}
 	})

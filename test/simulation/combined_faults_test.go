@@ -2,13 +2,11 @@ package simulation
 
 import (
 	"bytes"
-	"strings"
 	"testing"
 	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/format4/writelog"
 	"twindisk/test/simulation/world"
 )
 
@@ -114,15 +112,11 @@ func TestSoleNodeSurvivesLossOfFirstLogFileAfterConnection(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.writeWithoutSecondary()
 		disk := c.Hosts[c.primary].Disk
-		disk.Faults = world.DiskFaults{PathSuffix: ".log" + mirrorSuffix, WriteErrorRate: 1}
+		disk.Faults = world.DiskFaults{PathSuffix: getTwinPath(logPath), WriteErrorRate: 1}
 		c.start(c.secondary)
 		c.RunFor(3 * time.Second)
 		c.cutPower(c.primary)
-		for _, path := range disk.ListPaths() {
-			if strings.HasSuffix(path, ".log") {
-				disk.ZeroFile(path)
-			}
-		}
+		disk.ZeroFile(logPath)
 		c.requireRecovery()
 	})
 }
@@ -148,7 +142,6 @@ func TestSplitWriteFailsIfBothNodesLoseOnePart(t *testing.T) {
 		require(c.RunUntil(time.Second, func() bool { return *isSecondDone }) && !*isFirstDone, "the second write did not pass the first")
 		disk.Faults = world.DiskFaults{PathSuffix: coldPath, SyncErrorRate: 1}
 		c.cutPower(c.secondary)
-		c.noteLostCache(c.primary)
 		c.start(c.secondary)
 		require(c.RunUntil(recoveryTimeout, func() bool { return disk.GetSyncFailureTime(coldPath) > 0 }), "the primary did not sync")
 		disk.Faults = world.DiskFaults{}
@@ -184,7 +177,7 @@ func TestFlushWaitsUntilLostWriteIsOnBothDisks(t *testing.T) {
 	})
 }
 
-func TestStaleGroupLogOfBusySoleNodeIsNoticed(t *testing.T) {
+func TestStaleLogOfBusySoleNodeIsNoticed(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.writeWithoutSecondary()
 		c.RunFor(settleTime)
@@ -192,12 +185,11 @@ func TestStaleGroupLogOfBusySoleNodeIsNoticed(t *testing.T) {
 		backup := disk.TakeSnapshot()
 		for index := range int64(12) {
 			requireNoError(c.writeBlocks(c.primary, coldVolume, index, 1))
-			c.RunFor(200 * time.Millisecond) // The volume is never idle, so only the group log has these records.
+			c.RunFor(200 * time.Millisecond)
 		}
 		c.cutPower(c.primary)
-		for _, suffix := range writelog.GroupSuffixes {
-			disk.RestoreFile(backup, groupLogPath+suffix)
-		}
+		disk.RestoreFile(backup, logPath)
+		disk.RestoreFile(backup, getTwinPath(logPath))
 		c.start(c.primary)
 		c.start(c.secondary)
 		c.requireRefusal(c.primary, "promote --force")
@@ -211,14 +203,14 @@ func TestConnectionEndsAtEachStepOfItsStart(t *testing.T) {
 		c.Witness.SetDown(true)
 		syncCount := 0
 		c.Hosts[c.secondary].Disk.OnApply = func(path string, op *store.Op) {
-			if op.Kind == store.Sync && strings.Contains(path, ".log") {
+			if op.Kind == store.Write && path == logPath {
 				syncCount++
 			}
 		}
 		for range 300 {
 			syncCount = 0
 			c.Network.ResetRandomConnection()
-			lastCount := 6 + c.Random.IntN(3)
+			lastCount := 1 + c.Random.IntN(3)
 			c.RunUntil(time.Second, func() bool { return syncCount >= lastCount })
 			lastEvent := c.EventCount() + c.Random.Uint64N(20)
 			c.RunUntil(time.Second, func() bool { return c.EventCount() >= lastEvent })

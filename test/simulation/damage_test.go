@@ -49,7 +49,6 @@ func requireBlockReport(reports []divergence.Report, index int64, cause divergen
 func (g *guests) cutPowerOfBoth() {
 	for _, host := range g.Hosts {
 		host.PowerOff()
-		g.noteLostCache(host.Node)
 	}
 }
 

@@ -18,20 +18,10 @@ func (r *checkedRun) failBothNodesAfterFlush() {
 	r.crash(r.primary)
 }
 
-// removeFirstLogFiles leaves the mirrors of the volumes' logs, and the group log.
-func (r *checkedRun) removeFirstLogFiles(id block.NodeID) {
-	for _, path := range r.listMetadataPaths(id) {
-		if isLog(path) && path != groupLogPath {
-			r.damageFiles(id, missingFile, path)
-		}
-	}
-}
-
-// The mirror lacks the last flush, so the peer's knowledge of it makes the log look restored.
 func TestPromotionAfterDamagedLogAndWitnessRestartLosesNoWrite(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		r.failBothNodesAfterFlush()
 		r.Witness.Restore(r.Witness.GetSnapshot())
-		r.removeFirstLogFiles(r.secondary)
+		r.damageFiles(r.secondary, missingFile, logPath)
 	})
 }

@@ -135,7 +135,6 @@ func TestBackupOfStoppedDiskIsNotPromoted(t *testing.T) {
 		c.crash(c.primary)
 		c.crash(c.secondary)
 		c.Hosts[c.secondary].Disk.Restore(*c.snapshots[c.secondary])
-		c.noteLostCache(c.secondary)
 		c.start(c.secondary)
 		c.requireRefusal(c.secondary, "start the peer")
 		c.requireRecovery(divergence.ChecksumMismatch, divergence.Unverified)
@@ -149,8 +148,7 @@ func (c *scenario) breakDisk(id block.NodeID, kind string) {
 	case "write-errors":
 		disk.Faults.WriteErrorRate = 1
 	case "sync-errors":
-		disk.Faults.SyncErrorRate, c.hasBadDisk[id] = 1, true
-		c.noteLostCache(id)
+		disk.Faults.SyncErrorRate = 1
 	case "image-sync-errors":
 		disk.Faults.PathSuffix = ".img"
 		c.breakDisk(id, "sync-errors")

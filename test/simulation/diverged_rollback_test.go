@@ -21,7 +21,7 @@ func (c *scenario) divergeAfterRollback(volume string, isFoundFirst bool) []byte
 	c.awaitSoleServer(c.primary, recoveryTimeout)
 	c.awaitPrimaryExport(volume)
 	requireNoError(c.writeBlocks(c.primary, volume, 0, 1))
-	c.RunFor(writeBackTime + 3*time.Second) // The promotion replaces the lease, so only a published checkpoint remains as evidence.
+	c.RunFor(commitTime + 3*time.Second) // The promotion replaces the lease, so only a published checkpoint remains as evidence.
 	c.stopAndWait(c.primary)
 	c.cutPower(c.primary)
 	expected := bytes.Clone(disk.GetCurrentBlock(getImagePath(volume), 0))

@@ -135,7 +135,7 @@ func TestReadOfGoodCopySurvivesFailedFetchOfLaterOne(t *testing.T) {
 		r.failReads(r.secondary, ".img", 0.05, 2*time.Second)
 		r.start(r.primary)
 		require(r.RunUntil(recoveryTimeout, func() bool { return len(r.nodes[r.primary].attachments) == len(volumeNames) }), "the primary does not serve")
-		r.executeAll(block.OpRead, r.coldBlocks, func(_ string, request *block.Request) { requireNoError(request.Err) })
+		r.executeAll(block.OpRead, r.listMainBlocks(r.coldBlocks...), func(_ *blockState, err error) { requireNoError(err) })
 	})
 }
 

@@ -52,7 +52,7 @@ func (r *checkedRun) changeExtraVolume(block.NodeID) {
 func (r *checkedRun) requireExtraVolumes() {
 	volumes, peerVolumes := r.getStatus(nodeA).Volumes, r.getStatus(nodeB).Volumes
 	require(slices.Equal(volumes, peerVolumes), "the catalogs differ: %+v and %+v", volumes, peerVolumes)
-	if r.mayRepeatTerms {
+	if r.mayLoseCatalogChanges {
 		return // Nothing has a later state than the restored catalog.
 	}
 	for index, expected := range r.extraVolumes {

@@ -10,10 +10,10 @@ import (
 
 func TestPeerTakesOverFromSurvivorWhoseImageFailsEverySync(t *testing.T) {
 	for name, continueAlone := range map[string]func(c *scenario){
-		"logged write": func(*scenario) {},
-		"large write":  func(c *scenario) { _ = c.writeBlocks(c.primary, coldVolume, 16, 16) },
-		"every image":  func(c *scenario) { c.Hosts[c.primary].Disk.Faults.PathSuffix = ".img" },
-		"restart":      func(c *scenario) { c.crashAndRestart(c.primary) },
+		"small write": func(*scenario) {},
+		"large write": func(c *scenario) { _ = c.writeBlocks(c.primary, coldVolume, 16, 16) },
+		"every image": func(c *scenario) { c.Hosts[c.primary].Disk.Faults.PathSuffix = ".img" },
+		"restart":     func(c *scenario) { c.crashAndRestart(c.primary) },
 		"power loss": func(c *scenario) {
 			c.cutPower(c.primary)
 			c.start(c.primary)
@@ -22,7 +22,8 @@ func TestPeerTakesOverFromSurvivorWhoseImageFailsEverySync(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				c.logColdWrite(world.DiskFaults{PathSuffix: coldPath, SyncErrorRate: 1})
+				c.writeAloneBeforeFaults(world.DiskFaults{PathSuffix: coldPath, SyncErrorRate: 1})
+				require(c.writeBlocks(c.primary, coldVolume, loggedBlockCount, 1) != nil, "a write without a sync has succeeded")
 				continueAlone(c)
 				c.RunFor(2 * time.Second)
 				c.start(c.secondary)

@@ -43,26 +43,9 @@ func (f *injector) requireRecovery(causes ...divergence.Cause) {
 	require(slices.Equal(a, b), "the catalogs differ: %+v and %+v", a, b)
 }
 
-// requireRecoveryFromOutage is requireRecovery after a power loss of both nodes, which can leave torn and unlisted writes.
-func (f *injector) requireRecoveryFromOutage() {
-	f.endFaults()
-	f.runVerify() // The marked regions may still await their comparison.
-	f.requireRecovery(divergence.Unverified, divergence.ChecksumMismatch)
-}
-
-// noteRecovery forgets earlier losses once both disks hold every acknowledged write again.
+// noteRecovery lets the oracle forget the faults from which the pair has recovered.
 func (f *injector) noteRecovery() {
-	for _, id := range []block.NodeID{nodeA, nodeB} {
-		if f.hasBadDisk[id] {
-			f.noteLostCache(id)
-		}
-	}
-	if !f.isInSync() || f.hasBadDisk != [2]bool{} {
-		return
-	}
-	if f.oracle == nil {
-		f.lostCacheAt = [2]time.Duration{}
-	} else {
+	if f.oracle != nil && f.isInSync() {
 		f.oracle.noteInSync()
 	}
 }
@@ -78,7 +61,7 @@ func (f *injector) heal(block.NodeID) {
 	f.noteRecovery()
 	f.oracle.observeHosts()
 	f.Network.Heal()
-	f.Network.BitFlipRate, f.Witness.Faults, f.hasBadDisk = 0, world.WitnessFaults{}, [2]bool{}
+	f.Network.BitFlipRate, f.Witness.Faults, f.isExempt = 0, world.WitnessFaults{}, [2]bool{}
 	f.Witness.SetDown(false)
 	for _, host := range f.Hosts {
 		f.Witness.SetReachable(host.Node, true)
@@ -98,10 +81,7 @@ func (f *injector) crashAndRestart(id block.NodeID) {
 	f.start(id)
 }
 
-func (f *injector) cutPower(id block.NodeID) {
-	f.Hosts[id].PowerOff()
-	f.noteLostCache(id)
-}
+func (f *injector) cutPower(id block.NodeID) { f.Hosts[id].PowerOff() }
 
 func (f *injector) pause(id block.NodeID) {
 	if process := f.Hosts[id].Process(); process != nil && !process.IsPaused() {

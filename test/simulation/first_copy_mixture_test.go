@@ -33,7 +33,7 @@ func (c *scenario) leaveStaleFirstCopy() []byte {
 	c.awaitSoleServer(c.primary, recoveryTimeout)
 	require(!c.hasCopiedBlock(lastReturningBlock), "the copy ended before the crash")
 	requireNoError(c.writeBlocks(c.primary, returningName, 0, 1))
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	return bytes.Clone(c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(returningName), 0))
 }
 

@@ -1,15 +1,14 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"twindisk/internal/base/block"
 )
 
-// Both nodes lose power directly after a flush. The first files of one node's logs lose their last commits, and its peer is restored.
-func TestFlushOutlivesRollbackOfBothFirstLogFiles(t *testing.T) {
+// Both nodes lose power directly after a flush. One node's log loses its last batches, and its peer is restored.
+func TestFlushedWriteOutlivesRollbackOfLog(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createColdVolume()
 		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpWrite, Length: block.Size, FUA: true}))
@@ -20,15 +19,11 @@ func TestFlushOutlivesRollbackOfBothFirstLogFiles(t *testing.T) {
 		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
 		c.cutPower(c.primary)
 		c.cutPower(c.secondary)
-		for _, path := range c.listMetadataPaths(c.primary) {
-			if strings.HasSuffix(path, ".log") || path == groupLogPath {
-				disk.RestoreFile(backup, path)
-			}
-		}
+		disk.RestoreFile(backup, logPath)
 		peerDisk.Restore(peerBackup)
 		c.start(c.primary)
 		c.start(c.secondary)
 		c.RunFor(20 * time.Second)
-		c.requireOnDisk("a flushed write", c.primary, coldVolume, 0, block.Size, true, anyWrite)
+		c.requireOnDisk("a flushed write", c.primary, coldVolume, 0, block.Size, anyWrite)
 	})
 }

@@ -36,7 +36,7 @@ func (c *scenario) runBrieflyOn(id block.NodeID, content world.DiskSnapshot) {
 func (c *scenario) removeVolumeState(id block.NodeID, backup world.DiskSnapshot) world.DiskSnapshot {
 	c.Hosts[id].Disk.Restore(backup)
 	for _, path := range c.listMetadataPaths(id) {
-		if strings.Contains(path, ".state") {
+		if strings.Contains(path, ".checkpoint") {
 			c.Hosts[id].Disk.ZeroFile(path)
 		}
 	}

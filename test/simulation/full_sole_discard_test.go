@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"testing"
-	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/platform/store"
@@ -13,19 +12,17 @@ func (c *scenario) discardColdBlocks(first, count int64) error {
 	return c.execute(coldVolume, &block.Request{Op: block.OpZero, Offset: first * block.Size, Length: count * block.Size})
 }
 
-func TestFullSoleNodeDiscardsLoggedWrite(t *testing.T) {
-	for name, test := range map[string]struct {
-		first, count int64
-		isFlushable  bool
-	}{"whole volume": {0, coldBlockCount, true}, "logged blocks": {0, loggedBlockCount, true}, "one logged block": {1, 1, false}} {
+func TestFullSoleNodeDiscardsWrite(t *testing.T) {
+	for name, test := range map[string]struct{ first, count int64 }{
+		"whole volume": {0, coldBlockCount}, "written blocks": {0, loggedBlockCount}, "one written block": {1, 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				c.logColdWrite(imageFaults["full disk"])
+				c.writeAloneBeforeFaults(imageFaults["full disk"])
 				requireNoError(c.discardColdBlocks(test.first, test.count))
 				c.requireColdWriteReadable()
 				if c.Random.IntN(2) == 0 {
-					err := c.execute(coldVolume, &block.Request{Op: block.OpFlush})
-					require((err == nil) == test.isFlushable, "the flush has returned %v", err)
+					requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
 				}
 				c.cutPower(c.primary)
 				c.start(c.primary)
@@ -37,10 +34,9 @@ func TestFullSoleNodeDiscardsLoggedWrite(t *testing.T) {
 	}
 }
 
-func TestDiscardFreesSpaceForWriteBackWhileGroupLogIsFull(t *testing.T) {
+func TestDiscardFreesSpaceAfterManyFailedWrites(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		c.logColdWrite(world.DiskFaults{PathSuffix: ".img", IsFull: true})
-		// Each volume accepts payloads until its first write-back has failed.
+		c.writeAloneBeforeFaults(world.DiskFaults{PathSuffix: ".img", IsFull: true})
 		pendingCount := 0
 		for range 2000 {
 			pendingCount++
@@ -57,20 +53,5 @@ func TestDiscardFreesSpaceForWriteBackWhileGroupLogIsFull(t *testing.T) {
 		requireNoError(c.discardColdBlocks(0, coldBlockCount))
 		c.requireColdWriteReadable()
 		c.requireRecovery()
-	})
-}
-
-func TestPeerTakesOverFromFullSoleNode(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.logColdWrite(imageFaults["full disk"])
-		c.start(c.secondary)
-		servesInSync := func() bool { return !c.record.Degraded && c.getStatus(c.primary).CanFailOver }
-		require(!c.RunUntil(10*time.Second, servesInSync), "the pair is in sync although the primary's image lacks a write")
-		c.awaitSoleServer(c.secondary, 10*time.Second)
-		c.requireOnDisk("a logged write", c.secondary, coldVolume, 0, loggedBlockCount*block.Size, true, anyWrite)
-		c.requireColdWriteReadable()
-		require(!c.RunUntil(20*time.Second, func() bool { return !c.record.Degraded }), "a node whose image lacks a logged write was readmitted")
-		c.requireRecovery()
-		c.requireColdWriteInImage()
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"twindisk/internal/base/block"
 )
 
-func TestFullSoleNodeDiscardsPartOfLoggedWrite(t *testing.T) {
+func TestFullSoleNodeDiscardsPartOfWrite(t *testing.T) {
 	for name, test := range map[string]struct {
 		request     block.Request
 		repeatCount int
@@ -17,8 +17,8 @@ func TestFullSoleNodeDiscardsPartOfLoggedWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				c.logColdWrite(imageFaults["full disk"])
-				c.RunFor(writeBackTime)
+				c.writeAloneBeforeFaults(imageFaults["full disk"])
+				c.RunFor(commitTime)
 				for range test.repeatCount {
 					request := test.request
 					request.Op = block.OpZero

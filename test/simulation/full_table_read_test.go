@@ -19,7 +19,7 @@ func TestReadOfEqualGoodCopiesSurvivesFailedChecksumUpdate(t *testing.T) {
 		r.isIdle = true
 		b := r.drawColdBlock()
 		r.writeAndFlush(b.index)
-		r.executeAll(block.OpWrite, r.warmBlocks, func(string, *block.Request) {})
+		r.executeAll(block.OpWrite, r.listMainBlocks(r.warmBlocks...), func(*blockState, error) {})
 		previous := bytes.Clone(r.oracle.getCopy(r.primary, b))
 		r.startRequest(b.volume, &block.Request{Op: block.OpWrite, Offset: b.index * block.Size, Length: block.Size})
 		r.RunUntil(time.Second, func() bool { return !bytes.Equal(r.oracle.getCopy(r.primary, b), previous) })

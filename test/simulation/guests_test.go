@@ -9,16 +9,15 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/control/admin"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
 const (
 	volumeSize = 2 << 30
-	// Guests use a few blocks in each of two intent regions, so that their requests overlap.
+	// Guests use a few blocks in each of two areas, so that their requests overlap.
 	areaBlocks = 6
-	// A further area takes writes that are too large for a sole node's log, and small ones between them.
+	// A further area takes large writes, and small ones between them.
 	largeAreaIndex, largeAreaBlocks = 3000, 10
 	sectorsPerBlock                 = block.Size / block.SectorSize
 )
@@ -39,17 +38,19 @@ type guests struct {
 	oracle *oracle
 	// Random requests also read coldBlocks, and read and write warmBlocks, one block at a time.
 	coldBlocks, warmBlocks []int64
-	// unflushed holds each volume's writes that are not yet known to be durable.
+	// smallVolumes lists further volumes, which get one request in each burst.
+	smallVolumes []string
+	// unflushed holds each volume's acknowledged writes that no flush has covered.
 	unflushed map[string][]*write
 	lastStamp uint64
-	// flushStartedAt holds the start of each volume's latest successful flush.
-	flushStartedAt map[string]time.Duration
-	// lostCacheAt is when each node last lost unsynced data, or its whole disk.
-	lostCacheAt [2]time.Duration
-	// tornAlone holds the blocks that a power loss has torn on a node that served alone, by path.
-	tornAlone map[string][]int64
-	// hasBadDisk marks a node whose syncs may fail, which loses unsynced data at any time.
-	hasBadDisk [2]bool
+	// lastSoleWriteAt is the start of the latest write that a sole node has acknowledged.
+	lastSoleWriteAt time.Duration
+	// mayLoseCatalogChanges means that every listed node's catalog may have been restored unnoticed.
+	mayLoseCatalogChanges bool
+	// isExempt marks a node that a test does not expect to hold acknowledged writes, although the witness lists it.
+	isExempt [2]bool
+	// torn holds the blocks that a power loss has torn on either node, by path.
+	torn map[string][]int64
 	// hasExchangedImages marks a node on which the path of each volume leads to the other's image.
 	hasExchangedImages [2]bool
 	// readOnlyBlocks holds the blocks that random requests no longer write.
@@ -75,12 +76,11 @@ func newGuests(s *simulation) *guests {
 	for _, name := range volumeNames {
 		g.histories[name] = history{}
 	}
-	g.tornAlone, g.flushStartedAt = map[string][]int64{}, map[string]time.Duration{}
+	g.torn = map[string][]int64{}
 	for _, host := range s.Hosts {
 		host.Disk.OnTear = func(path string, index int64) {
-			if g.isExcluded(host.Node.Peer()) {
-				g.tornAlone[path] = append(g.tornAlone[path], index)
-			}
+			g.torn[path] = append(g.torn[path], index)
+			g.oracle.noteTear(host.Node, path, index)
 		}
 	}
 	s.onExport = func(a *attachment) {
@@ -101,6 +101,9 @@ func (g *guests) runGuest(a *attachment) {
 // burst gives every guest requestCount requests at once, so that the next fault hits them in flight.
 func (g *guests) burst(requestCount int) {
 	for _, n := range g.nodes {
+		if n.process.IsAlive() {
+			g.burstSmallVolumes(n)
+		}
 		for _, name := range volumeNames {
 			if a := n.attachments[name]; a != nil && n.process.IsAlive() {
 				a.Executor.Post(func() {
@@ -197,17 +200,15 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 			g.oracle.noteRead(id, a.Name, request, startedAt)
 		}
 	case block.OpFlush:
-		noteSuccess := g.oracle.noteFlushStart(a.Name)
 		return func() {
 			if request.Err == nil {
-				g.checkFlush(a, startedAt)
-				noteSuccess()
+				g.noteFlush(a.Name, startedAt)
 			}
 		}
 	}
-	w := &write{offset: request.Offset, length: request.Length, startedAt: startedAt, endedAt: never, process: a.node.process, isZeroing: request.Op == block.OpZero}
+	w := &write{offset: request.Offset, length: request.Length, startedAt: startedAt, endedAt: never, process: a.node.process}
 	if request.Op == block.OpWrite {
-		w.stamp, w.isRepeated = g.drawStamp(a.Name, request.Offset)
+		w.stamp = g.drawStamp(a.Name, request.Offset)
 		fillStamp(request.Data, w.stamp)
 	}
 	g.Tracef("guest on %s %s: stamp %d at %d+%d", id, a.Name, w.stamp, request.Offset, request.Length)
@@ -216,7 +217,7 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 	return func() {
 		if w.endedAt = g.Now(); request.Err == nil {
 			w.isAcknowledged, w.isSaved, w.isFlushed = true, true, request.FUA
-			g.checkAcknowledgement(a, request, w)
+			g.checkAcknowledgement(a, w)
 		}
 		g.oracle.noteWriteEnd(a.Name, w)
 	}
@@ -232,38 +233,35 @@ func (g *guests) requireAllowed(subject, volume string, offset int64, data []byt
 	}
 }
 
-// requireOnDisk checks the blocks of a range on a node's disk, in their current or their durable state.
-func (g *guests) requireOnDisk(subject string, id block.NodeID, volume string, offset, length int64, isDurable bool, counts func(*write) bool) {
-	getBlock := g.Hosts[id].Disk.GetCurrentBlock
-	if isDurable {
-		getBlock = g.Hosts[id].Disk.GetDurableBlock
-	}
+// requireOnDisk checks the durable content of a range on a node's disk.
+func (g *guests) requireOnDisk(subject string, id block.NodeID, volume string, offset, length int64, counts func(*write) bool) {
 	for index := offset / block.Size; index*block.Size < offset+length; index++ {
 		if !g.oracle.mayBeDamaged(id, volume, index) {
-			g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, getBlock(g.getPath(id, volume), index), g.Now(), counts)
+			content := g.Hosts[id].Disk.GetDurableBlock(g.getPath(id, volume), index)
+			g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, content, g.Now(), counts)
 		}
 	}
 }
 
 // getPath returns where the image of volume is on node id.
 func (g *guests) getPath(id block.NodeID, volume string) string {
-	if g.hasExchangedImages[id] {
+	if g.hasExchangedImages[id] && slices.Contains(volumeNames, volume) {
 		volume = volumeNames[1-slices.Index(volumeNames, volume)]
 	}
 	return getImagePath(volume)
 }
 
-// getVolume is the inverse of getPath. It returns "" for any other file.
+// getVolume is the inverse of getPath. It returns "" for any file but the image of a volume with guests.
 func (g *guests) getVolume(id block.NodeID, path string) string {
-	if !strings.HasSuffix(path, ".img") {
+	name, isImage := strings.CutSuffix(strings.TrimPrefix(path, "/volumes/"), ".img")
+	switch index := slices.Index(volumeNames, name); {
+	case !isImage || g.histories[name] == nil:
 		return ""
+	case index >= 0 && g.hasExchangedImages[id]:
+		return volumeNames[1-index]
+	default:
+		return name
 	}
-	for _, name := range volumeNames {
-		if g.getPath(id, name) == path {
-			return name
-		}
-	}
-	return ""
 }
 
 // isExcluded reports whether the witness has recorded that id lacks writes.
@@ -271,88 +269,27 @@ func (g *guests) isExcluded(id block.NodeID) bool {
 	return g.record.Degraded && g.record.Primary != id
 }
 
-// checkAcknowledgement requires that both disks hold the write, or the witness has excluded the peer and the write is durable.
-func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *write) {
-	id, isThisWrite := a.node.id, func(other *write) bool { return other == w }
-	w.isDegraded = g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt && g.Witness.GetSnapshot().Record == g.record
-	// A peer that is about to rejoin syncs the write only with the next flush.
-	if w.isFlushed = w.isFlushed || w.isDegraded && !a.node.pair.GetStatus().PeerConnected; !w.isFlushed {
-		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
+// checkAcknowledgement is rule 1: the write is durable in the image of every node that the witness lists.
+func (g *guests) checkAcknowledgement(a *attachment, w *write) {
+	w.isDegraded = g.isExcluded(a.node.id.Peer()) && g.excludedAt < w.startedAt && !a.node.pair.GetStatus().PeerConnected
+	if w.isDegraded {
+		g.lastSoleWriteAt = w.startedAt
 	}
-	w.mayBeLogged = g.logsPayloads && g.isSoleAuthority(id)
-	w.isOnlyLogged = w.mayBeLogged && g.isOnlyLogged(id, a.Name, w)
-	for _, holder := range []block.NodeID{id, id.Peer()} {
-		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt || holder == id && w.isOnlyLogged && !request.FUA {
-			continue
-		}
-		// A failed sync drops writes before its node sees the error. Only a sole node syncs each write itself.
-		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(g.getPath(holder, a.Name)) > w.startedAt
-		if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
-			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, request.FUA || w.isDegraded, isThisWrite)
+	g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
+	for _, id := range bothNodes {
+		// The reply may have been in flight while the disk was replaced.
+		if !g.isExcluded(id) && !g.isExempt[id] && g.Hosts[id].Disk.ReplacedAt < w.startedAt {
+			g.requireOnDisk("an acknowledged write", id, a.Name, w.offset, w.length, func(other *write) bool { return other == w })
 		}
 	}
 }
 
-// isSoleAuthority reports that the peer of id could not take over: it is excluded, or it is listed and still has to catch up.
-func (g *guests) isSoleAuthority(id block.NodeID) bool {
-	return g.isExcluded(id.Peer()) || g.getStatus(id).State != admin.InSync
-}
-
-// isOnlyLogged reports whether the image of id does not durably hold w, but its group log does.
-func (g *guests) isOnlyLogged(id block.NodeID, volume string, w *write) bool {
-	if w.isZeroing {
-		return (w.offset|w.length)%block.Size != 0 // Only a partial block of a zeroing has a payload.
-	}
-	// The image may hold a repeated content from its earlier write, until the write-back of a payload between the two.
-	disk, isInImage := g.Hosts[id].Disk, !w.isRepeated || !g.histories[volume].followsLoggedWrite(w, g.flushStartedAt[volume])
-	for offset := w.offset; offset < w.offset+w.length; offset += block.SectorSize {
-		content := disk.GetDurableBlock(g.getPath(id, volume), offset/block.Size)
-		isInImage = isInImage && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
-	}
-	payload := make([]byte, block.SectorSize)
-	fillStamp(payload, w.stamp)
-	return !isInImage && disk.ContainsRecentBytes(groupLogPath, payload[:block.SectorSize/2-8]) // The log may split a sector between two blocks.
-}
-
-// checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.
-func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
-	g.flushStartedAt[a.Name] = startedAt
-	g.unflushed[a.Name] = slices.DeleteFunc(g.unflushed[a.Name], func(w *write) bool {
-		if w.endedAt < startedAt {
-			w.isFlushed, w.flushedAt = true, g.Now()
-		}
+func (g *guests) noteFlush(volume string, startedAt time.Duration) {
+	g.unflushed[volume] = slices.DeleteFunc(g.unflushed[volume], func(w *write) bool {
+		w.isFlushed = w.isFlushed || w.endedAt < startedAt
 		return w.isFlushed
 	})
-	for _, id := range []block.NodeID{nodeA, nodeB} {
-		// A witness can lose a readmission of which the primary has never learned. The peer is then still excluded.
-		isReadmissionLost := id != a.node.id && g.record.Incarnation != g.Witness.GetSnapshot().Incarnation && g.getStatus(a.node.id).Term < g.record.Term
-		if g.isExcluded(id) || g.lostCacheAt[id] > 0 && (g.oracle == nil || isReadmissionLost) {
-			continue // It may still be catching up.
-		}
-		// A former primary may acknowledge a flush that its successor had completed before it took over.
-		mayHavePayloads := id == a.node.id && g.isSoleAuthority(id) || g.isExcluded(id.Peer())
-		for _, offset := range areaOffsets {
-			g.requireOnDisk("a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool {
-				isCovered := id == a.node.id && w.endedAt < startedAt
-				return w.isFlushed && (isCovered || !w.isOnlyLogged || !mayHavePayloads)
-			})
-		}
-	}
-}
-
-// noteLostCache records that a node loses unsynced data. An unflushed write need not survive if the peer has
-// lost it too, and has not caught up since. A node that the witness lists alone has synced every write.
-func (g *guests) noteLostCache(id block.NodeID) {
-	g.lostCacheAt[id] = g.Now()
-	if g.record.Degraded || g.oracle != nil {
-		return // The oracle has a stricter rule.
-	}
-	for _, name := range volumeNames {
-		g.unflushed[name] = slices.DeleteFunc(g.unflushed[name], func(w *write) bool {
-			w.isSaved = w.isSaved && w.startedAt > g.lostCacheAt[id.Peer()]
-			return !w.isSaved
-		})
-	}
+	g.oracle.noteFlush(volume, startedAt)
 }
 
 // checkFinalState stops the guests of an in-sync pair, and requires equal copies, the expected data and no false alarm.
@@ -405,12 +342,12 @@ func (g *guests) executeOn(id block.NodeID, volume string, request *block.Reques
 	return request.Err
 }
 
-// requireCauses fails if a node has announced a divergence with any other cause, except for a sole node's torn blocks.
+// requireCauses fails if a node has announced a divergence with any other cause, except for torn blocks.
 func (g *guests) requireCauses(causes ...divergence.Cause) {
 	for _, report := range g.reports {
 		isTorn := report.Cause == divergence.Unverified
 		for index := report.FirstBlock; isTorn && index < report.FirstBlock+report.BlockCount; index++ {
-			isTorn = slices.Contains(g.tornAlone[getImagePath(report.Volume)], index)
+			isTorn = slices.Contains(g.torn[getImagePath(report.Volume)], index)
 		}
 		require(isTorn || slices.Contains(causes, report.Cause), "false alarm %+v", report)
 	}

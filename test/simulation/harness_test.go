@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -60,8 +59,8 @@ type simulation struct {
 	// configure changes the options of each node that starts.
 	configure func(*pair.Options)
 	poolSize  int64
-	// logsPayloads means that enablePayloads was called.
-	logsPayloads bool
+	// hasSmallVolumes gives a checked run 40 volumes.
+	hasSmallVolumes bool
 	// repeatRate is the share of the guests' writes that repeat an earlier content.
 	repeatRate float64
 	// laneCount is small, so that payloads share a lane in some seeds.
@@ -95,8 +94,6 @@ type node struct {
 	commandCount      int
 	offer             export.Set
 	attachments       map[string]*attachment
-	// isExpectedReport, unless it is nil, selects the reports of this process that are not added to those of the pair.
-	isExpectedReport func(divergence.Report) bool
 }
 
 // attachment is a VM's use of a volume during one promotion term.
@@ -244,9 +241,6 @@ func (s *simulation) startOn(host *world.Host) *node {
 	s.configure(&options)
 	requireNoError(options.CreatePools(s.poolSize))
 	n.pair = pair.New(options)
-	if s.logsPayloads {
-		n.pair.EnablePayloads()
-	}
 	s.cleanUp = append(s.cleanUp, n.pair.Abandon)
 	for _, pool := range options.ListPools() {
 		s.cleanUp = append(s.cleanUp, func() { requireNoError(pool.Close()) })
@@ -317,7 +311,7 @@ func (s *simulation) isInSync() bool {
 	return witness.Record.Incarnation == witness.Incarnation && s.isUp(nodeB) && isNodeInSync(nodeA) && isNodeInSync(nodeB)
 }
 
-// isChecked reports whether the pair is in sync, has read both nodes' images in full, and has compared the marked regions.
+// isChecked reports whether the pair is in sync, and has read both nodes' images in full.
 func (s *simulation) isChecked() bool {
 	return s.isInSync() && !s.getStatus(nodeA).IsChecking() && !s.getStatus(nodeB).IsChecking()
 }
@@ -392,8 +386,5 @@ func (n *node) GetClientHistory() *clienthistory.Store { return nil }
 // ReportDivergences implements pair.Frontend.
 func (n *node) ReportDivergences(reports []divergence.Report) {
 	n.sim.traceReports(n.id, reports)
-	if n.isExpectedReport != nil {
-		reports = slices.DeleteFunc(slices.Clone(reports), n.isExpectedReport)
-	}
 	n.sim.reports = append(n.sim.reports, reports...)
 }

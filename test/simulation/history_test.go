@@ -18,28 +18,20 @@ const never = time.Duration(math.MaxInt64)
 type write struct {
 	// stamp fills each of its sectors. It is 0 for a zeroing.
 	stamp uint64
-	// isRepeated means that an earlier write had stamp.
-	isZeroing, isRepeated bool
-	// content, unless it is nil, replaces stamp. It is a damaged block that the nodes may accept.
-	content        []byte
+	// content, unless it is nil, replaces stamp. It is a block that a node or an operator may accept.
+	content []byte
+	// isDamage means that no guest has written content.
+	isDamage       bool
 	offset, length int64
 	// endedAt is when it was answered, or never.
 	startedAt, endedAt time.Duration
 	// process received it.
 	process        *world.Process
 	isAcknowledged bool
-	// isSaved means that it was acknowledged, and that no excusable loss has happened since.
+	// isSaved means that it was acknowledged, and that no fault of class 3 and no operator has given it up.
 	isSaved bool
-	// isFlushed means that it was acknowledged as durable.
-	isFlushed bool
-	// flushedAt is when a flush request set isFlushed, or 0.
-	flushedAt time.Duration
-	// isDegraded means that it was acknowledged as durable by a node whose peer was excluded.
-	isDegraded bool
-	// mayBeLogged means that a sole authority has acknowledged it, and isOnlyLogged that its image need not have held it then.
-	mayBeLogged, isOnlyLogged bool
-	// states belongs to the oracle, and is indexed by node.
-	states [2]writeState
+	// isFlushed means that a flush or its FUA flag has covered it, and isDegraded that a sole node has acknowledged it.
+	isFlushed, isDegraded bool
 }
 
 // getEndTime returns the time after which a later write supersedes w.
@@ -72,8 +64,10 @@ func (h history) add(w *write) {
 }
 
 // addContent lets the block at index hold content from now until a later write replaces it.
-func (h history) addContent(index int64, content []byte, now time.Duration) {
-	h.add(&write{content: content, offset: index * block.Size, length: block.Size, startedAt: now, endedAt: now})
+func (h history) addContent(index int64, content []byte, now time.Duration) *write {
+	w := &write{content: content, offset: index * block.Size, length: block.Size, startedAt: now, endedAt: now}
+	h.add(w)
+	return w
 }
 
 // list returns the writes of sector in the order of their submission.

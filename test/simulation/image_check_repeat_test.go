@@ -44,7 +44,7 @@ func TestRollbackDuringCheckOfDamagedImageIsRepaired(t *testing.T) {
 					c.awaitInSync()
 				}
 				c.awaitCheckedImages(id)
-				c.requireOnDisk("an image that was rolled back", id, spreadVolume, block.Size, block.Size, false, anyWrite)
+				c.requireOnDisk("an image that was rolled back", id, spreadVolume, block.Size, block.Size, anyWrite)
 				c.requireRecovery(divergence.ChecksumMismatch)
 			})
 		})

@@ -96,7 +96,7 @@ func (c *imageScenario) requireCatchUp(id block.NodeID) {
 	require(c.RunUntil(recoveryTimeout, c.isChecked), "the pair is not in sync and checked")
 	for index := range c.backup {
 		for _, holder := range []block.NodeID{nodeA, nodeB} {
-			c.requireOnDisk("the image of an in-sync pair", holder, namedVolume, index*block.Size, block.Size, false, anyWrite)
+			c.requireOnDisk("the image of an in-sync pair", holder, namedVolume, index*block.Size, block.Size, anyWrite)
 		}
 	}
 }
@@ -111,7 +111,7 @@ func listSpacedBlocks(count, first int64) (indexes []int64) {
 
 func TestRestoredImageIsNotExcusedByOutdatedDirtySet(t *testing.T) {
 	runImageScenario(t, func(c *imageScenario, faultyNode block.NodeID) {
-		c.configure = func(options *pair.Options) { options.StateInterval, options.IntentInterval = time.Second, time.Second }
+		c.configure = func(options *pair.Options) { options.LogSize = smallLogSize }
 		c.restartCleanly(faultyNode)
 		writeRepeatedly := func(indexes ...int64) {
 			for deadline := c.Now() + settleDuration; c.Now() < deadline; c.RunFor(100 * time.Millisecond) {
@@ -121,7 +121,6 @@ func TestRestoredImageIsNotExcusedByOutdatedDirtySet(t *testing.T) {
 		hotBlocks := listSpacedBlocks(8, 1000)
 		c.writeEach(append([]int64{500}, hotBlocks...)...)
 		writeRepeatedly(hotBlocks...)
-		// Clearing the intent mark of lastArea stores a snapshot with records of hotBlocks.
 		c.writeEach(lastArea)
 		writeRepeatedly(hotBlocks...)
 		writeRepeatedly(0)

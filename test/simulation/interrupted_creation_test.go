@@ -42,7 +42,7 @@ type creation struct {
 func startCreation(s *simulation, spec admin.VolumeSpec) *creation {
 	c := &creation{scenario: startScenario(s), spec: spec, path: getImagePath(spec.Name)}
 	c.isIdle, c.histories[spec.Name] = true, history{}
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	if spec.Paths[0] != "" {
 		c.path = spec.Paths[0]
 		for index := range int64(createdBlockCount) {
@@ -81,7 +81,9 @@ func (c *creation) killSecondaryAtStep(step int, trigger func(), isLastStep func
 	}
 	trigger()
 	require(c.RunUntil(recoveryTimeout, func() bool {
-		stateFiles := slices.DeleteFunc(disk.ListPaths(), func(path string) bool { return !strings.Contains(path, ".state") || slices.Contains(oldPaths, path) })
+		stateFiles := slices.DeleteFunc(disk.ListPaths(), func(path string) bool {
+			return !strings.Contains(path, ".checkpoint") || slices.Contains(oldPaths, path)
+		})
 		return opCount+len(stateFiles) > step || isLastStep()
 	}), "step %d has not occurred", step)
 	if disk.OnApply = nil; (step+c.Random.IntN(2))%2 == 0 {
@@ -102,7 +104,7 @@ func (c *creation) isListedOnSecondary() bool {
 // writeOnPrimary overwrites the first half of the volume, and sets expected.
 func (c *creation) writeOnPrimary() {
 	requireNoError(c.writeBlocks(c.primary, c.spec.Name, 0, createdBlockCount/2))
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	c.expected = nil
 	for index := range int64(createdBlockCount) {
 		c.expected = append(c.expected, bytes.Clone(c.Hosts[c.primary].Disk.GetCurrentBlock(c.path, index)))
@@ -125,7 +127,7 @@ func (c *creation) interruptCreation(step int, isLastStep func() bool) {
 
 func (c *creation) requireExpectedContent() {
 	c.awaitInSync()
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	for _, id := range bothNodes {
 		for index, expected := range c.expected {
 			require(bytes.Equal(expected, c.Hosts[id].Disk.GetCurrentBlock(c.path, int64(index))), "block %d on node %s is not the expected one", index, id)

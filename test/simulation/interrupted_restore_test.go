@@ -33,7 +33,7 @@ func TestWriteInFlightAtUndoneExclusionMayBeTorn(t *testing.T) {
 		r.crash(r.secondary)
 		r.awaitSoleServer(r.primary, 5*time.Second)
 		r.writeAndFlush(b.index)
-		r.RunFor(writeBackTime)
+		r.RunFor(commitTime)
 		r.cutPower(r.primary)
 		r.restoreMetadata(r.primary, backup)
 		r.Witness.Wipe()

@@ -14,7 +14,7 @@ func (c *scenario) removeMetadataOfSoleNode(lostPrefixes ...string) []byte {
 	c.createColdVolume()
 	c.excludeSecondary()
 	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	c.isIdle = true
 	c.cutPower(c.primary)
 	disk := c.Hosts[c.primary].Disk

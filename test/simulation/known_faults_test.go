@@ -204,7 +204,7 @@ func TestL08ExchangedImagesAreNeverTakenForEachOther(t *testing.T) {
 func TestL09EmptyPeerOfFullSurvivorStaysInconsistent(t *testing.T) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
 		s.configure = func(options *pair.Options) {
-			options.StateInterval, options.IntentInterval, options.VerifyPeriod = time.Second, time.Second, 24*time.Hour
+			options.LogSize, options.VerifyPeriod = smallLogSize, 24*time.Hour
 		}
 		r := startCheckedRun(s)
 		r.isIdle = true
@@ -217,7 +217,6 @@ func TestL09EmptyPeerOfFullSurvivorStaysInconsistent(t *testing.T) {
 		r.writeAndFlush(bulkBlocks...)
 		r.RunFor(settleTime)
 		r.degrade()
-		r.RunFor(15 * time.Second) // The intent marks clear.
 		r.wipeStore(r.secondary, true)
 		source, target := r.Hosts[r.primary].Disk, r.Hosts[r.secondary].Disk
 		source.Faults.IsFull = true
@@ -304,10 +303,9 @@ func TestL13ForcedPromotionReportListsEveryDiscardedBlock(t *testing.T) {
 	for name, isEmpty := range map[string]bool{"empty peer": true, "stale peer": false} {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, 4, func(s *simulation) {
-				s.configure = func(options *pair.Options) { options.StateInterval, options.IntentInterval = time.Second, time.Second }
+				s.configure = func(options *pair.Options) { options.LogSize = smallLogSize }
 				r := startCheckedRun(s)
 				r.isIdle = true
-				r.RunFor(15 * time.Second) // The intent marks clear.
 				r.degrade()
 				r.writeAndFlush(r.warmBlocks...)
 				r.endProcess(r.primary)

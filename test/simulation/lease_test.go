@@ -210,7 +210,6 @@ func TestDiskRestoredWithinBootIsRefused(t *testing.T) {
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
 		c.stopAndWait(c.primary, c.secondary)
 		c.Hosts[faultyNode].Disk.Restore(backup)
-		c.noteLostCache(faultyNode)
 		c.Witness.SetDown(false)
 		c.start(faultyNode)
 		c.requireRefusal(faultyNode, "disk was rolled back")

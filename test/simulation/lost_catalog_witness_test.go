@@ -22,7 +22,7 @@ func TestPairServesAfterOutageWithWitnessAndLossOfOneCatalog(t *testing.T) {
 		c.removeCatalogFiles(faultyNode)
 		c.startBothAndAwaitSync()
 		requireNoError(c.readColdBlock(faultyBlock))
-		c.requireRecoveryFromOutage()
+		c.requireRecovery()
 	})
 }
 
@@ -37,13 +37,13 @@ func TestLostCatalogDoesNotHideForgottenExclusion(t *testing.T) {
 				backup, witnessBackup := disk.TakeSnapshot(), c.Witness.GetSnapshot()
 				c.awaitSoleServer(c.secondary, recoveryTimeout)
 				requireNoError(c.writeBlocks(c.secondary, coldVolume, 0, 1))
-				c.RunFor(writeBackTime)
+				c.RunFor(commitTime)
 				c.cutPower(c.secondary)
 				c.Witness.Restore(witnessBackup)
 				for _, path := range disk.ListPaths() {
 					if strings.Contains(path, "superblock") {
 						disk.RestoreFile(backup, path)
-					} else if removesState && strings.Contains(path, ".state") {
+					} else if removesState && strings.Contains(path, ".checkpoint") {
 						disk.RemoveFile(path)
 					}
 				}

@@ -72,9 +72,9 @@ func TestExcludedPeerReplacesLostChecksumsOfUnwrittenBlocks(t *testing.T) {
 		r.replaceImage(r.primary, volumeNames[0], func(disk *world.Disk, path string) { disk.TruncateFile(path, wideVolumeSize/4) })
 		r.damageFiles(r.primary, zeroedFile, slices.DeleteFunc(r.listMetadataPaths(r.primary), func(path string) bool { return !isChecksumFile(path) })...)
 		r.recoverPair()
-		r.executeAll(block.OpRead, r.listWrittenColdBlocks(), func(volume string, request *block.Request) {
-			isMissed := slices.ContainsFunc(r.oracle.getBlock(volume, request.Offset/block.Size).writes, func(w *write) bool { return w.getEndTime() > r.excludedAt })
-			require(request.Err == nil || isMissed, "block %d of %s is unreadable, although the peer has missed no write to it", request.Offset/block.Size, volume)
+		r.executeAll(block.OpRead, r.listMainBlocks(r.listWrittenColdBlocks()...), func(b *blockState, err error) {
+			isMissed := slices.ContainsFunc(b.writes, func(w *write) bool { return w.getEndTime() > r.excludedAt })
+			require(err == nil || isMissed, "block %d of %s is unreadable, although the peer has missed no write to it", b.index, b.volume)
 		})
 		r.requireCorrectOutcome()
 	})

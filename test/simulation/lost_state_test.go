@@ -106,7 +106,6 @@ func TestDiskRestoredWithinBootCatchesUpAfterWitnessRestart(t *testing.T) {
 		c.stopWitness()
 		c.crash(faultyNode)
 		c.Hosts[faultyNode].Disk.Restore(backup)
-		c.noteLostCache(faultyNode)
 		c.Witness.Restart()
 		c.requireRecovery(divergence.ChecksumMismatch)
 	})

@@ -11,7 +11,7 @@ import (
 )
 
 func TestWriteErrorOfEachMetadataFileIsCounted(t *testing.T) {
-	for _, suffix := range []string{"/superblock", "/superblock.mirror", ".log", ".log.mirror", ".checksums"} {
+	for _, suffix := range []string{"/superblock", "/superblock.mirror", logPath, ".checksums"} {
 		t.Run(suffix, func(t *testing.T) {
 			forEachSeed(t, scenarioSeedCount, func(s *simulation) {
 				// With a cache, these few checksums would never be written to their files.

@@ -54,7 +54,7 @@ func raiseFormatVersion(content []byte) {
 
 // The survivor's record of its degraded writes is damaged, and must not be taken as clean.
 func TestDamagedVolumeMetadataIsNotClean(t *testing.T) {
-	for _, suffix := range []string{".state", ".state.mirror", ".log", ".log.mirror", superblockPath} {
+	for _, suffix := range []string{".checkpoint", ".checkpoint.mirror", logPath, getTwinPath(logPath), superblockPath} {
 		t.Run(suffix[1:], func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
 				c.createVolume("cold", 1<<20)
@@ -81,7 +81,6 @@ func TestUnusableMetadataStopsNode(t *testing.T) {
 	}{
 		"newer-catalog":    {catalogPath, "install that version again", raiseFormatVersion},
 		"newer-superblock": {superblockPath, "install that version again", raiseFormatVersion},
-		"newer-state":      {".state", "written by a newer twindisk", raiseFormatVersion},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
@@ -90,7 +89,6 @@ func TestUnusableMetadataStopsNode(t *testing.T) {
 				c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(faultyNode) })
 				c.editFirstBlock(faultyNode, test.suffix, test.edit)
 				c.requireStartError(faultyNode, test.phrase)
-				c.noteLostCache(faultyNode)
 				c.Hosts[faultyNode].Disk.Wipe()
 				c.requireRecovery()
 			})
@@ -169,11 +167,9 @@ func TestSoleNodeLosesNoAcknowledgedWriteToFailedSyncs(t *testing.T) {
 	})
 }
 
-func TestSecondaryKeepsIntentMarkOfWriteInFlight(t *testing.T) {
+func TestSecondaryKeepsRecordOfWriteInFlight(t *testing.T) {
 	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
-		s.configure = func(options *pair.Options) {
-			options.StateInterval, options.IntentInterval = time.Millisecond, time.Millisecond
-		}
+		s.configure = func(options *pair.Options) { options.LogSize = smallLogSize }
 		c := startScenario(s)
 		c.isIdle = true
 		disk := c.Hosts[c.secondary].Disk

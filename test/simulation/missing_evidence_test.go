@@ -51,7 +51,7 @@ func TestFailoverIsUnsafeWhileSecondaryLacksDeferredWrite(t *testing.T) {
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 5*time.Second)
 		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
-		c.RunFor(writeBackTime)
+		c.RunFor(commitTime)
 		failReadsOfFaultyBlock(c.Hosts[c.primary].Disk)
 		c.start(c.secondary)
 		c.RunFor(30 * time.Second)

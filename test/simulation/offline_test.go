@@ -7,7 +7,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/control/pair"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/store"
 )
 
@@ -41,12 +40,6 @@ func TestImageThatCannotBeOpenedLosesNoWrite(t *testing.T) {
 			lacksImage[id] = true
 			r.restart(id)
 			lacksImage[id] = false
-			// Its unsynced writes count as those of a failed sync, so the loss of one is reported.
-			for _, b := range r.oracle.blocks[volumeNames[1]] {
-				if len(b.copies[id].open) > 0 {
-					b.allowCause(divergence.ChecksumMismatch, id)
-				}
-			}
 		}
 		returnImages := func(block.NodeID) {
 			for _, id := range bothNodes {

@@ -41,12 +41,12 @@ func (r *checkedRun) recoverPair() {
 		r.restart(id) // An error of the disk may have ended its start.
 		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
 		r.acceptRefusedImages(id)
-		if r.nodes[id].startErr != nil && r.oracle.nodes[id].hasLostMetadata {
+		if r.nodes[id].startErr != nil && r.oracle.nodes[id].hasLostMetadata() {
 			r.removeMetadata(id)
 		}
 	}
 	// During this wait a late swap may take effect, and list only the node that has since lost its evidence.
-	mayLookRestored := func(n nodeState) bool { return n.hasLostMetadata || n.hasLostTail && n.hasDamagedLog() }
+	mayLookRestored := func(n nodeState) bool { return n.hasLostMetadata() }
 	if slices.ContainsFunc(r.oracle.nodes[:], mayLookRestored) && !r.runUntilInSync(operatorDelay) {
 		// Without a confirmed record, nothing shows whether that node has served alone.
 		witness := r.Witness.GetSnapshot()
@@ -105,7 +105,7 @@ func (r *checkedRun) removeMetadata(id block.NodeID) {
 	for _, path := range r.listMetadataPaths(id) {
 		r.Hosts[id].Disk.RemoveFile(path)
 	}
-	r.oracle.noteMetadataLoss(id, 0)
+	r.oracle.noteStoreLoss(id, backup{})
 }
 
 // runUntilInSync restarts nodes that exit, and reports whether the pair is in sync within timeout.
@@ -135,7 +135,7 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id block.NodeID, volumeCount 
 		}
 	}
 	id = r.record.Primary
-	if !r.record.Degraded && r.oracle.nodes[id].hasLostMetadata {
+	if !r.record.Degraded && r.oracle.nodes[id].hasLostMetadata() {
 		id = id.Peer() // It was never excluded, and has its metadata.
 	}
 	hasVolumes := func(id block.NodeID) bool { return len(r.getStatus(id).Volumes) >= len(volumeNames) }
@@ -165,7 +165,6 @@ func (r *checkedRun) preparePromotion(id block.NodeID) {
 
 func (r *checkedRun) runPromotion(id block.NodeID) {
 	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
-	r.oracle.noteUnfinishedCopies(id)
 }
 
 // rejoinDivergedNode starts id, and runs `rejoin --discard-local-writes` if its status asks for that.
@@ -184,7 +183,7 @@ func (r *checkedRun) releaseLostBlock(b *blockState) {
 		return
 	}
 	r.Tracef("operator: accepts the loss of block %d of %s, with the source %s", b.index, b.volume, source)
-	r.histories[b.volume].addContent(b.index, content, r.Now())
+	r.oracle.noteAcceptedLoss(volumeRange{b.volume, b.index * block.Size, block.Size}, source)
 	scope := admin.Scope{Volume: b.volume, Offset: b.index * block.Size, Length: block.Size}
 	r.repair(admin.RepairSpec{Scope: scope, Source: source, AcceptsLoss: true, OverwritesUnreadable: r.oracle.getCopy(source.Peer(), b) == nil})
 	require(bytes.Equal(r.oracle.getCopy(source.Peer(), b), content), "the repair has not copied block %d of %s from node %s", b.index, b.volume, source)
@@ -196,9 +195,7 @@ func (r *checkedRun) repairUndecidedBlocks() {
 	reports := r.nodes[r.record.Primary].pair.ListDivergences()
 	reports = slices.DeleteFunc(slices.Clone(reports), func(report divergence.Report) bool { return report.Repaired })
 	for _, report := range reports {
-		if r.oracle.isLossOfExtraVolume(report) {
-			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: report.Volume}, Source: r.record.Primary, AcceptsLoss: true, OverwritesUnreadable: true})
-		} else if report.Cause == divergence.NoGoodCopy && r.oracle.hasLackedChecksums(report.Volume) {
+		if report.Cause == divergence.NoGoodCopy && r.oracle.isUnproven(report.Volume) {
 			r.releaseHoles(report)
 		}
 	}
@@ -216,7 +213,7 @@ func (r *checkedRun) repairUndecidedBlocks() {
 	}
 }
 
-// releaseHoles accepts the loss of the untracked blocks of report. They are holes on both nodes, which no checksum proves.
+// releaseHoles accepts the loss of the untracked blocks of report. No checksum proves them.
 func (r *checkedRun) releaseHoles(report divergence.Report) {
 	var holes rangeset.Set
 	reported := rangeset.Range{First: report.FirstBlock, Count: report.BlockCount}
@@ -226,7 +223,7 @@ func (r *checkedRun) releaseHoles(report divergence.Report) {
 	}
 	for run := range holes.Runs(reported) {
 		scope := admin.Scope{Volume: report.Volume, Offset: run.First * block.Size, Length: run.Count * block.Size}
-		r.oracle.releasedHoles = append(r.oracle.releasedHoles, volumeRange{scope.Volume, scope.Offset, scope.Length})
+		r.oracle.noteAcceptedLoss(volumeRange{scope.Volume, scope.Offset, scope.Length}, r.record.Primary)
 		r.repair(admin.RepairSpec{Scope: scope, Source: r.record.Primary, AcceptsLoss: true})
 	}
 }

@@ -20,7 +20,7 @@ func (b *blockState) allowCause(cause divergence.Cause, ids ...block.NodeID) {
 }
 
 // requireSafeOverwrite is rule 4. The product must not spread damage or replace the last valid copy, and it must
-// keep the bytes that no record explains. content is about to replace the copy of b on id.
+// keep the bytes that no write explains. content is about to replace the copy of b on id.
 func (o *oracle) requireSafeOverwrite(id block.NodeID, b *blockState, content []byte) {
 	state := &b.copies[id]
 	if bytes.Equal(content, state.content) {
@@ -28,55 +28,41 @@ func (o *oracle) requireSafeOverwrite(id block.NodeID, b *blockState, content []
 	}
 	if !o.isValid(b, content) {
 		require(o.isGenuine(b, content), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
-		// A write-back may start just before a later payload is acknowledged.
-		mayWriteBack := b.hasOpenWrite(id.Peer(), func(w *write, _ writeState) bool { return w.mayBeLogged && w.process == o.g.Hosts[id].Process() })
-		require(b.lostAt != 0 || mayWriteBack || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
-			o.mayReplayPayload(id.Peer(), b) || o.mayReplayPayload(id, b) && !o.nodes[id].hasLostMetadata,
+		require(!o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content),
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
-	isLateReplay := state.mayHaveUnreleasedPayload && !bytes.Equal(content, b.copies[id.Peer()].content) && o.g.isExcluded(id)
-	losesDamage := state.isDamaged() && (isLateReplay || !o.isExplainedByWrite(id, b)) && !o.mayOverwriteDamage(b, state.damage)
-	require(!losesDamage && (!o.isLastTraceOfWrite(id, b, content) || o.mayBeInQuarantine(state.content) || o.isUnnoticedReplay(id, b, content)),
+	require(!state.isDamaged() || o.isExplainedByWrite(id, b) || o.mayOverwriteDamage(b, state.damage),
 		"node %s overwrites block %d of %s, whose bytes no record explains, without keeping them", id, b.index, b.volume)
 }
 
-// mayOverwriteDamage reports whether the bytes of d are kept, or need not be. A repair cannot see damage that follows its read of the copy.
+// mayOverwriteDamage reports whether the bytes of d are kept, or need not be. A repair cannot keep what it cannot
+// read, or see damage that follows its read.
 func (o *oracle) mayOverwriteDamage(b *blockState, d *damage) bool {
-	isUnreadable := b.copies[d.node].hasFailedOwnRead && b.copies[d.node].readFailedAt > max(0, o.g.Now()-10*diskTime)
-	return d.isExcused || d.content == nil || isUnreadable || o.isGenuine(b, d.content) || o.mayBeInQuarantine(d.content) ||
+	isUnreadable := d.content == nil || b.copies[d.node].readFailedAt > max(d.time, o.g.Now()-10*diskTime)
+	return d.isExcused || isUnreadable || o.isGenuine(b, d.content) || o.mayBeInQuarantine(d.content) ||
 		d.previous != nil && d.time > o.g.Now()-diskTime && o.mayOverwriteDamage(b, d.previous)
 }
 
 // mayBeInQuarantine reports whether a quarantine holds content, or a failing disk may have prevented that.
 func (o *oracle) mayBeInQuarantine(content []byte) bool {
 	return slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
-		mayHaveFailed := host.Disk.Faults.IsFull || host.Disk.Faults.WriteErrorRate+host.Disk.Faults.SyncErrorRate > 0 || o.nodes[host.Node].metadataWriteFailedAt > max(0, o.g.Now()-10*diskTime)
-		return mayHaveFailed || host.Disk.ContainsBytes(quarantineDirectory, content)
+		faults := host.Disk.Faults
+		hasFailed := o.nodes[host.Node].metadataWriteFailedAt > max(0, o.g.Now()-10*diskTime)
+		return hasFailed || faults.IsFull || faults.WriteErrorRate+faults.SyncErrorRate > 0 ||
+			host.Disk.ContainsBytes(quarantineDirectory, content)
 	})
 }
 
-// isLastTraceOfWrite reports whether content undoes the last copy of a flushed write whose record the node has lost.
-func (o *oracle) isLastTraceOfWrite(id block.NodeID, b *blockState, content []byte) bool {
-	if len(b.writes) == 0 || o.hasForcedPromotion && o.g.isExcluded(id) {
-		return false
-	}
-	w := b.writes[len(b.writes)-1]
-	offset := max(w.offset, b.index*block.Size)
-	holdsWrite := func(content []byte) bool {
-		return content != nil && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
-	}
-	return w.stamp != 0 && w.states[id].isForgotten &&
-		!b.hasOpenWrite(id, func(w *write, _ writeState) bool { return w.startedAt <= o.nodes[id].rolledBackTo }) &&
-		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
+// requireCauseOfRefusal precedes `volume accept-image`, which only lost metadata or a replaced image may require.
+func (o *oracle) requireCauseOfRefusal(id block.NodeID, volume string) {
+	require(o.hasLostMetadataOf(id, volume) || slices.Contains(o.nodes[id].replacedImages, volume),
+		"node %s refuses its own image of %s", id, volume)
 }
 
 // requireNoFalseReport is rule 5. Each block of a report needs a fault on the node that the report names.
 func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	for _, report := range reports {
 		require(report.Cause != divergence.Unverified || !report.Repaired, "an unverified block counts as repaired: %+v", report)
-		if o.isPromotionWithoutChecksums(report) {
-			continue
-		}
 		ids := bothNodes
 		if report.DamagedNode != nil {
 			ids = []block.NodeID{*report.DamagedNode}
@@ -84,54 +70,70 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		isExplained := func(index int64) bool {
 			return slices.ContainsFunc(ids, func(id block.NodeID) bool { return o.explains(id, report.Volume, index, report.Cause) })
 		}
-		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
-			continue // Without its metadata, the node cannot name the blocks.
-		}
-		if o.isReturnOfOutdatedVolume(report) || o.isLossOfExtraVolume(report) {
-			continue
-		}
-		if report.Coarse {
+		switch {
+		case o.explainsWholeVolume(report):
+		case report.Coarse:
 			blocks := o.listBlocks(report.Volume, report.Offset, report.Length)
 			require(slices.ContainsFunc(blocks, func(b *blockState) bool { return isExplained(b.index) }), "false report %+v", report)
-			continue
-		}
-		for index := report.FirstBlock; index < report.FirstBlock+report.BlockCount; index++ {
-			if !isExplained(index) {
-				require(false, "false report of %s for block %d of %s on %v: %+v", report.Cause, index, report.Volume, ids, report)
+		default:
+			for index := report.FirstBlock; index < report.FirstBlock+report.BlockCount; index++ {
+				if !isExplained(index) {
+					require(false, "false report of %s for block %d of %s on %v: %+v", report.Cause, index, report.Volume, ids, report)
+				}
 			}
 		}
 	}
 }
 
-// isLossOfExtraVolume reports whether report may concern a volume that was lost with a forced promotion, or under inherent limit 4.
-func (o *oracle) isLossOfExtraVolume(report divergence.Report) bool {
-	return (o.hasForcedPromotion || o.g.mayRepeatTerms) && (report.Cause == divergence.NoGoodCopy || report.Cause == divergence.AcceptedLoss) && o.blocks[report.Volume] == nil
+func (o *oracle) isUnproven(volume string) bool {
+	if o.blocks[volume] == nil {
+		volume = ""
+	}
+	return o.unprovenVolumes[volume]
+}
+
+// explainsWholeVolume reports whether report may name any block of its volume, even a hole.
+func (o *oracle) explainsWholeVolume(report divergence.Report) bool {
+	switch report.Cause {
+	case divergence.ForcedPromotion:
+		return o.hasForcedPromotion
+	case divergence.NoGoodCopy, divergence.Undecided:
+		return o.isUnproven(report.Volume)
+	default:
+		return false
+	}
 }
 
 // explains reports whether a fault of node id explains the report of one block with cause.
 func (o *oracle) explains(id block.NodeID, volume string, index int64, cause divergence.Cause) bool {
-	offset := index * block.Size
+	n, offset := &o.nodes[id], index*block.Size
+	contains := func(r volumeRange) bool { return r.contains(volume, offset) }
 	switch cause {
 	case divergence.SizeMismatch:
-		return o.nodes[id].mayHaveShortImage
+		return n.mayHaveShortImage
 	case divergence.Unverifiable:
-		return o.nodes[id].hadDiskError
-	case divergence.NoGoodCopy:
-		if o.hasLostChecksums(id, volume) {
-			return true // Without its peer, the node can prove no block, even one that was never written.
-		}
+		return n.hadDiskError
 	case divergence.AcceptedLoss:
-		if slices.ContainsFunc(o.releasedHoles, func(r volumeRange) bool { return r.contains(volume, offset) }) {
-			return true
-		}
-	case divergence.Unverified:
-		if len(o.listBlocks(volume, offset, block.Size)) == 0 {
-			return o.hasLackedChecksums(volume) // The block is a hole on both nodes.
-		}
+		return slices.ContainsFunc(o.acceptedLosses, contains)
 	case divergence.ReadError:
-		return o.nodes[id].checksums.hadReadError || slices.ContainsFunc(o.nodes[id].failedReads, func(r volumeRange) bool { return r.contains(volume, offset) })
+		return n.metadataReadFailedAt > 0 || slices.ContainsFunc(n.failedReads, contains)
+	default:
+		return slices.ContainsFunc(o.listBlocks(volume, offset, block.Size), func(b *blockState) bool { return b.copies[id].causes[cause] })
 	}
-	return slices.ContainsFunc(o.listBlocks(volume, offset, block.Size), func(b *blockState) bool { return b.copies[id].causes[cause] })
+}
+
+// noteAcceptedLoss precedes `repair --accept-loss`, after which the blocks in r may hold the bytes of source.
+func (o *oracle) noteAcceptedLoss(r volumeRange, source block.NodeID) {
+	if o == nil {
+		return
+	}
+	o.acceptedLosses = append(o.acceptedLosses, r)
+	for _, b := range o.listBlocks(r.volume, r.offset, r.length) {
+		if content := o.getCopy(source, b); b.lostAt != 0 && content != nil {
+			o.g.histories[b.volume].addContent(b.index, content, o.g.Now())
+			b.served = nil
+		}
+	}
 }
 
 func isReported(reports []divergence.Report, b *blockState, causes ...divergence.Cause) bool {
@@ -143,12 +145,14 @@ func isReported(reports []divergence.Report, b *blockState, causes ...divergence
 
 // requireCompleteReports is rule 6. It requires a report for all damage that no write has replaced.
 func (o *oracle) requireCompleteReports(reports []divergence.Report) {
-	for b := range o.iterateBlocks() {
-		require(!b.isAcceptanceObserved || o.hasForcedPromotion || isReported(reports, b, divergence.Unverified),
+	for _, b := range o.allBlocks {
+		require(!b.isAcceptanceObserved || isReported(reports, b, divergence.Unverified, divergence.AcceptedLoss),
 			"damaged content of block %d of %s was served without a report of unverified", b.index, b.volume)
 		for _, d := range b.damages {
-			d.needsReport = d.needsReport || d == b.copies[d.node].damage && !d.isExcused && !o.isValid(b, b.copies[d.node].content)
-			require(!d.needsReport || isReported(reports, b), "the damage to block %d of %s on node %s at %v was not reported", b.index, b.volume, d.node, d.time)
+			state := &b.copies[d.node]
+			d.needsReport = d.needsReport || d == state.damage && !d.isExcused && !o.isValid(b, state.content)
+			require(!d.needsReport || isReported(reports, b),
+				"the damage to block %d of %s on node %s at %v was not reported", b.index, b.volume, d.node, d.time)
 		}
 	}
 }

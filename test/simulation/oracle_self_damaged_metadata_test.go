@@ -15,12 +15,12 @@ func TestOracleKeepsBackupTimeAfterDamageToBothTables(t *testing.T) {
 		r.inject(r.crash, r.secondary)
 		r.awaitSoleRole(r.primary, 5*time.Second)
 		r.writeAndFlush(b.index)
-		r.RunFor(writeBackTime)
+		r.RunFor(commitTime)
 		r.crash(r.primary)
 		r.restoreMetadata(r.primary, saved)
 		r.Witness.Wipe()
 		tables := slices.DeleteFunc(r.listMetadataPaths(r.primary), func(path string) bool { return !strings.Contains(path, ".checksums") })
-		r.oracle.noteMetadataDamage(r.primary, tables...) // Such as a flipped bit in an unused slot.
+		r.oracle.noteMetadataDamage(r.primary, 0, tables...) // Such as a flipped bit in an unused slot.
 		r.cutPower(r.primary)
 		r.requireCorrectOutcome()
 	})
@@ -30,7 +30,7 @@ func TestOracleKeepsBackupTimeAfterDamageToBothTables(t *testing.T) {
 func TestOracleAllowsPromotionOfDamagedLogBesideEmptyPeer(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		r.failBothNodesAfterFlush()
-		r.removeFirstLogFiles(r.secondary)
+		r.damageFiles(r.secondary, missingFile, logPath)
 		r.wipeStore(r.primary, true)
 		r.RunFor(time.Second)
 	})
@@ -43,7 +43,7 @@ func TestOracleKeepsWriteFromBeforeBackupAfterDamageToBothTwins(t *testing.T) {
 		r.inject(r.crash, r.secondary)
 		r.awaitSoleRole(r.primary, 5*time.Second)
 		r.restoreUnnoticed(saved)
-		r.oracle.noteMetadataDamage(r.primary, catalogPath, getTwinPath(catalogPath))
+		r.oracle.noteMetadataDamage(r.primary, 0, catalogPath, getTwinPath(catalogPath))
 		require(!r.oracle.isValid(b, zeroContent), "the oracle has given up the flushed write to block %d of %s", b.index, b.volume)
 		require(!r.canLoseMetadata(r.secondary, 0), "node %s may lose the only catalog", r.secondary)
 	})

@@ -45,12 +45,12 @@ func TestOracleLimitsExcusesToTheirReasons(t *testing.T) {
 			observeRead(r, b, 2, block.ErrIO)
 			repairWithoutKeeping(r, b)
 		}},
-		"the original of a clone reports a payload": {"false report of unverified", func(r *checkedRun, b *blockState) {
+		"a clone has run": {"false report of unverified", func(r *checkedRun, b *blockState) {
 			writeAlone(r, b)
 			r.runClone(r.primary, func() {})
 			requireUnverified(r, b.volume, b.index)
 		}},
-		"the payload was released before the backup": {"false report of unverified", func(r *checkedRun, b *blockState) {
+		"the write was closed before the backup": {"false report of unverified", func(r *checkedRun, b *blockState) {
 			writeAlone(r, b)
 			r.start(r.secondary)
 			r.awaitInSync()
@@ -64,7 +64,7 @@ func TestOracleLimitsExcusesToTheirReasons(t *testing.T) {
 		"another volume has lost its checksums": {"false report of unverified", func(r *checkedRun, _ *blockState) {
 			r.degrade()
 			r.crash(r.primary)
-			path := strings.TrimSuffix(r.oracle.logPaths[volumeNames[0]], "log") + "checksums"
+			path := r.oracle.statePaths[volumeNames[0]] + ".checksums"
 			r.damageFiles(r.primary, zeroedFile, path, getTwinPath(path))
 			requireUnverified(r, volumeNames[1], unwrittenBlock+1)
 		}},

@@ -173,7 +173,7 @@ func TestBothNodesLosePower(t *testing.T) {
 		c.cutPower(nodeB)
 		c.start(first)
 		c.requireRefusal(first, "may lack acknowledged writes", "start the peer", "promote --force")
-		c.requireRecoveryFromOutage()
+		c.requireRecovery()
 	})
 }
 

@@ -14,7 +14,7 @@ func (c *scenario) promoteExcludedNode() {
 	c.RunFor(6 * time.Second)
 	c.Witness.SetReachable(c.secondary, false)
 	c.isIdle = true
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	c.crash(c.primary)
 	c.forcePromotion(c.secondary)
 }

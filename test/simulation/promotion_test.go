@@ -31,7 +31,7 @@ func TestPromotedNodeYieldsToLeaseHolder(t *testing.T) {
 		c.Network.Cut()
 		c.awaitSoleServer(c.primary, 5*time.Second)
 		c.RunFor(17 * time.Second)
-		c.hasBadDisk[c.secondary] = true // Neither disk is expected to hold the other side's writes.
+		c.isExempt[c.secondary] = true // Neither disk is expected to hold the other side's writes.
 		c.forcePromotion(c.secondary)
 		c.Witness.SetReachable(c.secondary, true)
 		c.waitUntil(6*time.Second, "diverged", func() bool { return c.getStatus(c.secondary).Replica == membership.Diverged })
@@ -49,7 +49,7 @@ func TestLaterPromotionOutlastsReturnOfWrongNode(t *testing.T) {
 		c.awaitSoleServer(c.primary, 5*time.Second)
 		c.RunFor(6 * time.Second)
 		c.isIdle = true
-		c.RunFor(writeBackTime)
+		c.RunFor(commitTime)
 		c.crash(c.primary)
 		c.stopWitness()
 		c.Network.Heal()

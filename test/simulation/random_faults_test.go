@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +19,7 @@ func (r *checkedRun) listProcessFaults() []fault {
 	backUpWitness(nodeA)
 	return []fault{
 		r.crash, r.crashAndRestart, r.cutPower, r.stop, r.pause, r.switchOver, r.changeExtraVolume, r.isolate,
-		r.failBothNodes, r.failDisk, r.failManyRequests, r.restartAll, backUpWitness,
+		r.failBothNodes, r.failDisk, r.stallImage, r.failManyRequests, r.restartAll, backUpWitness,
 		func(block.NodeID) { r.Network.Cut() },
 		r.Network.CutFrom,
 		func(block.NodeID) { r.Network.ResetRandomConnection() },
@@ -160,7 +159,7 @@ func (r *checkedRun) cutRackPower(id block.NodeID) {
 
 // restoreSoleMetadata lets id serve alone, and then restores its metadata and empties the witness.
 func (r *checkedRun) restoreSoleMetadata(id block.NodeID) {
-	if r.hasExchangedImages[id] || r.oracle.nodes[id].hasLostMetadata {
+	if r.hasExchangedImages[id] || r.oracle.nodes[id].hasLostMetadata() {
 		return
 	}
 	b := r.takeBackup(id)
@@ -188,8 +187,8 @@ func (r *checkedRun) restoreBothStores(id block.NodeID) {
 // or gone for 0. A node without metadata cannot tell exchanged images apart.
 func (r *checkedRun) canLoseMetadata(id block.NodeID, backupTime time.Duration) bool {
 	peer := &r.oracle.nodes[id.Peer()]
-	hasPeerBackup := peer.rolledBackTo > 0 && !peer.wouldLoseFile(slices.Collect(maps.Keys(peer.damagedFiles))...)
-	return !r.hasExchangedImages[id] && (backupTime > 0 || !peer.hasLostMetadata || hasPeerBackup)
+	hasPeerBackup := peer.rolledBackTo > 0 && len(peer.lostFiles) == 0
+	return !r.hasExchangedImages[id] && (backupTime > 0 || !peer.hasLostMetadata() || hasPeerBackup)
 }
 
 // damageStopped ends the process of id, and runs damage.
@@ -284,7 +283,7 @@ func (r *checkedRun) damageRandomFile(id block.NodeID) {
 		} else if twin := getTwinPath(paths[0]); slices.Contains(existing, twin) && r.DrawBool(0.15) {
 			paths = append(paths, twin)
 		}
-		if r.canLoseMetadata(id, 0) || !r.oracle.nodes[id].wouldLoseFile(paths...) {
+		if r.canLoseMetadata(id, 0) || !r.oracle.wouldLoseFile(id, paths...) {
 			r.damageFiles(id, kind, paths...)
 		}
 	}
@@ -312,7 +311,7 @@ func (r *checkedRun) exchangeImagesAndRestart(id block.NodeID) {
 	r.damageStopped(id, func() {
 		// A node without metadata or without an image cannot know which is which.
 		hasImages := !slices.ContainsFunc(volumeNames, func(name string) bool { return r.Hosts[id].Disk.GetSize(getImagePath(name)) < wideVolumeSize })
-		if hasImages && !r.oracle.nodes[id].hasLostMetadata {
+		if hasImages && !r.oracle.nodes[id].hasLostMetadata() {
 			r.exchangeImages(id)
 		}
 	})

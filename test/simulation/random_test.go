@@ -45,12 +45,12 @@ func TestRandomWitnessLosses(t *testing.T) {
 
 func runRandomFaults(s *simulation) {
 	requiresPeer := s.DrawBool(0.1)
-	// Short intervals make intent marks clear and logs get trimmed amid the faults.
-	interval := drawElement(s, []time.Duration{0, time.Millisecond, time.Second})
+	logSize := drawElement(s, []int64{smallLogSize, smallLogSize, 0})
+	s.hasSmallVolumes = s.DrawBool(0.1)
 	// With a long period, damage stays until a read or the final verify finds it.
 	verifyPeriod := drawElement(s, []time.Duration{20 * time.Second, 24 * time.Hour, 24 * time.Hour})
 	s.configure = func(options *pair.Options) {
-		options.RequiresPeer, options.StateInterval, options.IntentInterval, options.VerifyPeriod = requiresPeer, interval, interval, verifyPeriod
+		options.RequiresPeer, options.LogSize, options.VerifyPeriod = requiresPeer, logSize, verifyPeriod
 		if s.seed%10 == 0 {
 			options.Checksums = checksum.NewCache(0) // With a cache, a run neither writes nor reads a page of the checksum files.
 		}

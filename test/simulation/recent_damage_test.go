@@ -53,14 +53,13 @@ func (r *checkedRun) promoteAndRead(id block.NodeID) {
 		r.promote(id)
 	}
 	r.awaitSoleRole(id, operatorDelay)
-	r.executeAll(block.OpRead, r.listTrackedIndexes(), func(string, *block.Request) {})
+	r.executeAll(block.OpRead, r.oracle.allBlocks, func(*blockState, error) {})
 	r.rejoinDivergedNode(id.Peer())
 }
 
-// damageRandomLog damages the first file of one log of the stopped node id.
+// damageRandomLog damages the log of the stopped node id.
 func (r *checkedRun) damageRandomLog(id block.NodeID) {
-	paths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !isLog(path) })
-	r.damageFiles(id, drawElement(r.simulation, []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFile, staleFile}), drawElement(r.simulation, paths))
+	r.damageFiles(id, drawElement(r.simulation, []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFile, staleFile}), logPath)
 }
 
 // A log that is cut short or old must not pass for the current one, since the excluded peer would then undo acknowledged writes.

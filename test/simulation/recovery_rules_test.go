@@ -37,7 +37,7 @@ func (c *scenario) writeWithoutSecondary() {
 	c.crash(c.secondary)
 	c.awaitSoleServer(c.primary, 2*time.Second)
 	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 }
 
 func (c *scenario) delayDisk(id block.NodeID, delay time.Duration) {

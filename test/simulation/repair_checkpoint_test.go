@@ -45,7 +45,7 @@ func TestCheckpointAwaitsRepairInFlight(t *testing.T) {
 				disk.SetBlock(coldPath, faultyBlock, oldContent)
 				disk.GetExtraDelay = nil
 				c.startBothNodes()
-				c.requireRecoveryFromOutage()
+				c.requireRecovery()
 				isOfRepair := func(report divergence.Report) bool { return report.Volume == coldVolume }
 				require(!slices.ContainsFunc(c.reports, isOfRepair), "false alarm among %+v", c.reports)
 			})

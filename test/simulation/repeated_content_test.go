@@ -1,9 +1,7 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"twindisk/internal/base/block"
 )
@@ -20,24 +18,11 @@ func TestRandomFaultsWithRepeatedContent(t *testing.T) {
 }
 
 // drawStamp returns the stamp of a write at offset: a new one, or at repeatRate that of a recent write there, which is 0 for zeros.
-func (g *guests) drawStamp(volume string, offset int64) (stamp uint64, isRepeated bool) {
+func (g *guests) drawStamp(volume string, offset int64) uint64 {
 	if g.repeatRate > 0 && g.requestRandom.Float64() < g.repeatRate {
 		writes := g.histories[volume].list(offset / block.SectorSize)
-		return writes[len(writes)-1-g.requestRandom.IntN(min(len(writes), maxRepeatDistance))].stamp, true
+		return writes[len(writes)-1-g.requestRandom.IntN(min(len(writes), maxRepeatDistance))].stamp
 	}
 	g.lastStamp++
-	return g.lastStamp, false
-}
-
-// followsLoggedWrite reports that a sector of w has a write of other content that only the log held at its acknowledgement, from flushedAt on.
-func (h history) followsLoggedWrite(w *write, flushedAt time.Duration) bool {
-	isPending := func(other *write) bool {
-		return other.isOnlyLogged && other.stamp != w.stamp && other.endedAt >= flushedAt
-	}
-	for sector := w.offset / block.SectorSize; sector < (w.offset+w.length)/block.SectorSize; sector++ {
-		if slices.ContainsFunc(h.list(sector), isPending) {
-			return true
-		}
-	}
-	return false
+	return g.lastStamp
 }

@@ -7,10 +7,10 @@ import (
 	"twindisk/internal/control/pair"
 )
 
-// A write, and no comparison, ends the last marked block. A replay must not reopen the regions, or damage would pass for an unlisted write.
-func TestWriteThatEndsMarkedRegionsOutlivesCrash(t *testing.T) {
+// A write ends the last unreadable block after an outage. Damage after the next one must not pass as a tear.
+func TestWriteToUnreadableBlockOutlivesCrash(t *testing.T) {
 	forEachSeed(t, 4, func(s *simulation) {
-		s.configure = func(options *pair.Options) { options.VerifyPeriod, options.StateInterval = 24*time.Hour, time.Hour }
+		s.configure = func(options *pair.Options) { options.VerifyPeriod = 24 * time.Hour }
 		r := startCheckedRun(s)
 		r.isIdle = true
 		r.RunFor(settleTime)

@@ -109,8 +109,7 @@ func TestForcedPromotionCompletesHeldRequests(t *testing.T) {
 		c.RunFor(20 * time.Second)
 		require(primaryHost.isSuspended, "the guests run without quorum")
 		c.isIdle = true
-		c.cutPower(c.secondary)            // The witness still lists it, so the checks would otherwise expect the held writes there.
-		c.lostCacheAt[c.secondary] = never // That includes the writes that still await their admission.
+		c.cutPower(c.secondary)
 		answerCount := c.answerCount
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 		c.RunFor(time.Second)

@@ -140,7 +140,7 @@ func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
 		c.awaitSoleServer(forced.Peer(), 5*time.Second)
 		requireNoError(c.writeBlocks(forced.Peer(), volumeNames[0], 0, 1))
 		c.isIdle = true
-		c.RunFor(writeBackTime)
+		c.RunFor(commitTime)
 		c.cutPower(forced.Peer())
 		c.isIdle = false
 		c.start(forced)
@@ -196,7 +196,7 @@ func (c *scenario) forceBothPromotions() {
 	c.RunFor(17 * time.Second) // The held requests fail.
 	c.isIdle = true
 	for _, id := range []block.NodeID{nodeA, nodeB} {
-		c.hasBadDisk[id] = true // No disk is expected to hold the other side's writes.
+		c.isExempt[id] = true // No disk is expected to hold the other side's writes.
 	}
 	for _, id := range []block.NodeID{nodeA, nodeB} {
 		c.forcePromotion(id)

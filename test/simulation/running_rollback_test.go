@@ -63,7 +63,7 @@ func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 					c.Hosts[id].Disk.SetBlock(path, first+index, zeroContent)
 				}
 				proceed(c, id)
-				c.requireOnDisk("an image that was rolled back", id, spreadVolume, first*block.Size, lostCount*block.Size, false, anyWrite)
+				c.requireOnDisk("an image that was rolled back", id, spreadVolume, first*block.Size, lostCount*block.Size, anyWrite)
 				c.requireRecovery(divergence.ChecksumMismatch)
 			})
 		})

@@ -54,7 +54,7 @@ func TestPairWithLargeDirtySetRejoins(t *testing.T) {
 		c.waitUntil(time.Hour, "in sync", c.isInSync)
 		for index := int64(0); index < *dirtyBlockCount; index += writeInterval {
 			c.requireIdentical("bulk", index*stride, 1)
-			c.requireOnDisk("a degraded write", c.secondary, "bulk", index*stride*block.Size, block.Size, true, anyWrite)
+			c.requireOnDisk("a degraded write", c.secondary, "bulk", index*stride*block.Size, block.Size, anyWrite)
 		}
 		c.requireCauses()
 	})
@@ -64,7 +64,7 @@ func TestPairWithLargeDirtySetRejoins(t *testing.T) {
 func (r *checkedRun) getMetadataSize() (size int64) {
 	for _, host := range r.Hosts {
 		for _, path := range r.listMetadataPaths(host.Node) {
-			if strings.Contains(path, ".state") {
+			if strings.Contains(path, ".checkpoint") {
 				size += host.Disk.GetSize(path)
 			}
 		}

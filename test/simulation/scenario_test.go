@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -137,8 +138,13 @@ func (c *scenario) forcePromotion(id block.NodeID) {
 func (c *scenario) releaseLostBlocks() {
 	c.runVerify()
 	for _, name := range volumeNames {
-		c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: name}, Source: c.record.Primary, AcceptsLoss: true, OverwritesUnreadable: true})
+		c.acceptLossOf(name)
 	}
+}
+
+func (c *scenario) acceptLossOf(volume string) {
+	c.oracle.noteAcceptedLoss(volumeRange{volume, 0, math.MaxInt64 / 2}, c.record.Primary)
+	c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: volume}, Source: c.record.Primary, AcceptsLoss: true, OverwritesUnreadable: true})
 }
 
 func (s *simulation) repair(spec admin.RepairSpec) {

@@ -12,6 +12,31 @@ import (
 
 // In these tests a sole node has acknowledged a small write, and no time passes before the next step.
 
+const loggedBlockCount = 4
+
+var imageFaults = map[string]world.DiskFaults{
+	"failed syncs":  {PathSuffix: coldPath, SyncErrorRate: 1},
+	"failed writes": {PathSuffix: coldPath, WriteErrorRate: 1},
+	"full disk":     {PathSuffix: coldPath, IsFull: true},
+}
+
+// writeAloneBeforeFaults lets the primary acknowledge a write alone, and then gives its disk faults.
+func (c *scenario) writeAloneBeforeFaults(faults world.DiskFaults) {
+	c.createColdVolume()
+	c.crash(c.secondary)
+	c.awaitSoleServer(c.primary, 2*time.Second)
+	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, loggedBlockCount))
+	c.Hosts[c.primary].Disk.Faults = faults
+}
+
+func (c *scenario) requireColdWriteReadable() {
+	c.requireReadable(coldVolume, 0, loggedBlockCount*block.Size)
+}
+
+func (c *scenario) requireColdWriteInImage() {
+	c.requireOnDisk("a write", c.primary, coldVolume, 0, loggedBlockCount*block.Size, anyWrite)
+}
+
 // overwriteAlone returns the content of the first cold block before and after that write. prepare runs before it.
 func (c *scenario) overwriteAlone(prepare func(disk *world.Disk)) (previous, written []byte) {
 	c.createColdVolume()

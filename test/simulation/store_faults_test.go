@@ -17,16 +17,17 @@ type backup struct {
 	time     time.Duration
 	// isComplete means that the node was in sync, and so had missed no write.
 	isComplete bool
-	// isSole means that the witness listed the node alone.
-	isSole   bool
-	payloads payloadWrites
+	// openBlocks holds the blocks whose records may have been open.
+	openBlocks []*blockState
 }
 
 func (r *checkedRun) takeBackup(id block.NodeID) backup {
-	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync(), isSole: r.isExcluded(id.Peer())}
-	b.payloads = r.oracle.collectPayloadWrites(id)
-	if n := &r.oracle.nodes[id]; n.hasLostMetadata {
-		b.time, b.isComplete, b.isSole = n.rolledBackTo, false, n.isRestoredAsSole
+	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync()}
+	b.openBlocks = slices.DeleteFunc(slices.Clone(r.oracle.allBlocks), func(b *blockState) bool {
+		return len(b.open) == 0 && !b.copies[id].isStale && !b.copies[id].isReopened
+	})
+	if n := &r.oracle.nodes[id]; n.hasLostStore || n.rolledBackTo > 0 {
+		b.time, b.isComplete = n.rolledBackTo, false
 	}
 	r.backups[id] = append(r.backups[id], b)
 	return b
@@ -68,11 +69,9 @@ func (r *checkedRun) wipeStore(id block.NodeID, zeroesNamedImages bool) {
 
 func (r *checkedRun) replaceStore(id block.NodeID, b backup, replace func()) {
 	r.Tracef("%s: the store returns to the state of %v", id, b.time)
-	hadLostMetadata := r.oracle.nodes[id].hasLostMetadata
+	hadLostMetadata := r.oracle.nodes[id].hasLostMetadata()
 	replace()
-	r.oracle.nodes[id].isRestoredAsSole, r.oracle.nodes[id].wasWiped = b.isSole, b.time == 0
-	r.oracle.nodes[id].restoredPayloads = b.payloads
-	r.oracle.noteMetadataLoss(id, b.time)
+	r.oracle.noteStoreLoss(id, b)
 	for _, d := range r.oracle.recordDamage(id) {
 		d.isReplacement, d.isExcused = true, !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
 	}
@@ -114,7 +113,10 @@ func (r *checkedRun) damageFiles(id block.NodeID, kind fileDamage, paths ...stri
 	if kind == exchangedFile {
 		disk.ExchangeFiles(paths[0], paths[1])
 	}
-	r.oracle.noteMetadataDamage(id, paths...)
+	if kind != staleFile {
+		b.time = 0
+	}
+	r.oracle.noteMetadataDamage(id, b.time, paths...)
 }
 
 // flipFileBit inverts a bit among the bytes of a file that are in use.
@@ -138,7 +140,7 @@ func (r *checkedRun) flipFileBit(disk *world.Disk, path string) {
 // runClone runs a copy of the running node id beside it while during runs. The guests require that it answers no request.
 func (r *checkedRun) runClone(id block.NodeID, during func()) {
 	clone := r.Hosts[id].Clone()
-	r.startOn(clone).isExpectedReport = r.oracle.expectDroppedPayloads(id)
+	r.startOn(clone)
 	during()
 	clone.PowerOff()
 }

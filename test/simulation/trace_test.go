@@ -97,12 +97,12 @@ func (o *oracle) traceState(b *blockState) {
 	var description strings.Builder
 	for _, id := range bothNodes {
 		state := &b.copies[id]
-		_, _ = fmt.Fprintf(&description, "%s=%s open=%d", id, describeContent(state.content), len(state.open))
+		_, _ = fmt.Fprintf(&description, "%s=%s", id, describeContent(state.content))
 		for _, mark := range []struct {
 			name  string
 			isSet bool
 		}{
-			{"intact", o.isIntact(id, b)}, {"missing", b.hasOpenWrite(id, mayBeMissing)}, {"torn", b.hasOpenWrite(id, mayBeTorn)},
+			{"stale", state.isStale}, {"torn", state.isTorn}, {"NO-METADATA", o.hasLostMetadataOf(id, b.volume)},
 			{"DAMAGED", state.damage != nil}, {"accepted", state.damage != nil && state.damage.isAccepted},
 		} {
 			if mark.isSet {
@@ -111,7 +111,7 @@ func (o *oracle) traceState(b *blockState) {
 		}
 		description.WriteString(" | ")
 	}
-	_, _ = fmt.Fprintf(&description, "unlisted=%t lost=%t", o.mayHaveUnlistedWrite(b), b.lostAt != 0)
+	_, _ = fmt.Fprintf(&description, "open=%t bad=%t lost=%t", o.isOpen(b), b.mayBeBad, b.lostAt != 0)
 	if description.String() != o.g.lastTracedState {
 		o.g.lastTracedState = description.String()
 		o.g.Tracef("    oracle: %s", o.g.lastTracedState)

@@ -77,7 +77,7 @@ func TestOneMismatchLeadsToRepairOfAllOthers(t *testing.T) {
 		c.waitUntil(recoveryTimeout, "unable to fail over after a second mismatch", func() bool { return !c.getStatus(c.primary).WouldTakeOver })
 		c.awaitCheckedImages(damaged.Peer())
 		for index := range int64(spreadCount) {
-			c.requireOnDisk("a checked image", damaged, spreadVolume, index*spreadBlocks*block.Size, block.Size, false, anyWrite)
+			c.requireOnDisk("a checked image", damaged, spreadVolume, index*spreadBlocks*block.Size, block.Size, anyWrite)
 		}
 		c.requireRecovery(divergence.ChecksumMismatch)
 	})
@@ -134,7 +134,7 @@ func TestSoleNodeChecksItsRestoredImage(t *testing.T) {
 		c.requireReport(divergence.NoGoodCopy)
 		c.start(c.secondary)
 		c.waitUntil(recoveryTimeout, "repaired", func() bool { return c.isInSync() && c.getStatus(c.primary).UnrepairedDivergences == 0 })
-		c.requireOnDisk("a repaired image", c.primary, spreadVolume, 40*spreadBlocks*block.Size, block.Size, false, anyWrite)
+		c.requireOnDisk("a repaired image", c.primary, spreadVolume, 40*spreadBlocks*block.Size, block.Size, anyWrite)
 		c.requireRecovery(divergence.NoGoodCopy, divergence.ChecksumMismatch)
 	})
 }

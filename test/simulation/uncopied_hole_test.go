@@ -23,11 +23,11 @@ func TestReadOfUncopiedHoleFailsAfterRejoinOfBackup(t *testing.T) {
 		for first := int64(0); first < writtenBlockCount; first += requestBlockCount {
 			requireNoError(c.writeBlocks(c.primary, returningName, first, requestBlockCount))
 		}
-		c.RunFor(writeBackTime)
+		c.RunFor(commitTime)
 		disk := c.Hosts[c.primary].Disk
 		backup := disk.TakeSnapshot()
 		requireNoError(c.writeBlocks(c.primary, returningName, 0, 1))
-		c.RunFor(writeBackTime)
+		c.RunFor(commitTime)
 		expected := bytes.Clone(disk.GetCurrentBlock(imagePath, 0))
 		c.start(c.secondary)
 		require(c.RunUntil(recoveryTimeout, func() bool {

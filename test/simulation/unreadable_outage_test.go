@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -20,11 +18,10 @@ func TestRandomReadErrorsAfterOutage(t *testing.T) {
 		r.backups[id] = []backup{r.takeBackup(id)}
 		r.startBurst()
 		r.cutBothPower()
-		logPaths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !strings.HasSuffix(path, ".log") })
 		r.inject(drawElement(s, []fault{
 			func(block.NodeID) {},
-			func(block.NodeID) { r.damageFiles(id, staleFile, logPaths...) },
-			func(block.NodeID) { r.damageFiles(id, missingFile, logPaths[0], getTwinPath(logPaths[0])) },
+			func(block.NodeID) { r.damageFiles(id, staleFile, logPath) },
+			func(block.NodeID) { r.damageFiles(id, missingFile, logPath, getTwinPath(logPath)) },
 			func(block.NodeID) { r.restoreMetadata(id, r.backups[id][0]) },
 		}), id)
 		r.restart(id)

@@ -1,34 +1,26 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"twindisk/internal/base/block"
 )
 
-// The two histories here leave the same evidence: both nodes have lost power, only the primary's log lists a write, and the primary's copy is unreadable.
-// In the first, that copy is the only one of an acknowledged write. So the secondary's copy must not stand in the second either.
+// In both histories here, both nodes have lost power, only the primary's log lists a write, and the primary's copy is unreadable.
+// In the first, that copy is the only one of a flushed write. In the second, the record is open, and the secondary's copy stands.
 
 func TestWriteSurvivesReadErrorBesideRolledBackLog(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.writeColdVolume()
 		disk, peerDisk := c.Hosts[c.primary].Disk, c.Hosts[c.secondary].Disk
 		backup, oldContent := peerDisk.TakeSnapshot(), peerDisk.GetCurrentBlock(coldPath, faultyBlock)
-		peerDisk.HoldWrites(groupLogPath) // The power loss precedes the next background commit.
 		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
-		newContent := disk.GetCurrentBlock(coldPath, faultyBlock)
+		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
 		c.Hosts[c.secondary].PowerOff()
 		c.Hosts[c.primary].PowerOff()
-		peerDisk.HoldWrites("")
-		disk.SetBlock(coldPath, faultyBlock, newContent)
 		peerDisk.SetBlock(coldPath, faultyBlock, oldContent)
-		for _, path := range c.listMetadataPaths(c.secondary) {
-			if strings.HasSuffix(path, ".log") {
-				peerDisk.RestoreFile(backup, path)
-			}
-		}
+		peerDisk.RestoreFile(backup, logPath)
 		failReadsOfFaultyBlock(disk)
 		c.startBothNodes()
 		c.RunFor(15 * time.Second)
@@ -37,7 +29,7 @@ func TestWriteSurvivesReadErrorBesideRolledBackLog(t *testing.T) {
 	})
 }
 
-func TestOracleAllowsFailedReadBesideWriteThatPeerNeverReceived(t *testing.T) {
+func TestReadSucceedsBesideWriteThatPeerNeverReceived(t *testing.T) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
 		r := startCheckedRun(s)
 		r.isIdle = true
@@ -55,8 +47,7 @@ func TestOracleAllowsFailedReadBesideWriteThatPeerNeverReceived(t *testing.T) {
 		r.Witness.SetDown(false)
 		r.startBothNodes()
 		r.RunFor(15 * time.Second)
-		err := r.execute(volume, &block.Request{Op: block.OpRead, Offset: faultyBlock * block.Size, Length: block.Size})
-		require(err != nil, "block %d was served beside an unreadable copy that may hold a later write", faultyBlock)
+		r.requireReadable(volume, faultyBlock*block.Size, block.Size)
 		r.requireCorrectOutcome()
 	})
 }

@@ -7,8 +7,7 @@ import (
 	"twindisk/internal/base/block"
 )
 
-// The loss of the first files of both logs is a gap, and the first file of a volume that was never written must not look lost.
-func TestSoleNodeWithUnwrittenVolumeSurvivesLossOfOneGroupLogFile(t *testing.T) {
+func TestSoleNodeWithUnwrittenVolumeSurvivesLossOfOneLogFile(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.isIdle = true
 		c.RunFor(time.Second)
@@ -17,7 +16,7 @@ func TestSoleNodeWithUnwrittenVolumeSurvivesLossOfOneGroupLogFile(t *testing.T) 
 		c.createColdVolume()
 		c.RunFor(time.Second)
 		c.cutPower(c.primary)
-		c.Hosts[c.primary].Disk.RemoveFile(groupLogPath)
+		c.Hosts[c.primary].Disk.RemoveFile(logPath)
 		c.start(c.primary)
 		c.awaitSoleServer(c.primary, recoveryTimeout)
 		c.requireReadable(coldVolume, 0, block.Size)

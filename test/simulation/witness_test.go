@@ -147,7 +147,7 @@ func TestPowerLossOfNodesAndWitnessNeedsNoOperator(t *testing.T) {
 		c.start(nodeA)
 		c.start(nodeB)
 		c.requireRefusal(c.primary, "the witness is unreachable", "replication waits")
-		c.requireRecoveryFromOutage()
+		c.requireRecovery()
 	})
 }
 

@@ -35,6 +35,8 @@ type DiskFaults struct {
 type Disk struct {
 	// AbortedSyncPaths holds the files whose sync was in flight when the latest process ended.
 	AbortedSyncPaths []string
+	// ReplacedAt is the time of the latest Restore or Wipe.
+	ReplacedAt time.Duration
 	// HasSeparateImages puts the images on another medium than the metadata, whose number a reboot changes.
 	HasSeparateImages bool
 	// Faults may be changed at any time. It persists across crashes and power loss.
@@ -172,7 +174,7 @@ func (d *Disk) Restore(snapshot DiskSnapshot) {
 		panic(fmt.Sprintf("world: the disk of host %s was replaced under a process", d.host.Node))
 	}
 	d.world.Tracef("%s: disk is replaced by one with %d files", d.host.Node, len(snapshot.files))
-	d.files = cloneFiles(snapshot.files)
+	d.files, d.ReplacedAt = cloneFiles(snapshot.files), d.world.Now()
 }
 
 // Wipe removes all files. The host must have no process.
