@@ -21,9 +21,6 @@ var modelFiles embed.FS
 
 var checksLargeBounds = flag.Bool("large", false, "also search the configurations that take minutes")
 
-// reversedSearch, added to definitions, tries the processes in the opposite order, which finds some counterexamples sooner.
-const reversedSearch = " P_REVERSE"
-
 // property is an assertion of a model, and the definition that selects it.
 type property struct{ name, definition string }
 
@@ -62,9 +59,6 @@ func (m *model) runVerifier(t *testing.T, definitions, compiler string) string {
 	}
 	runCommand(t, directory, "spin", append(arguments, "-a", "model.pml")...)
 	options := []string{"-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"}
-	if strings.Contains(definitions, reversedSearch) {
-		options = append(options, "-DP_REVERSE")
-	}
 	runCommand(t, directory, compiler, options...)
 	return runCommand(t, directory, "./pan", "-m300000", "-w21", "-n")
 }
