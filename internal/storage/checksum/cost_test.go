@@ -131,7 +131,7 @@ func (r *costRun) measurePhase(b *testing.B, name string, writeCount int) {
 			table, first, count := r.chooseRequest()
 			tables[index], lookups[index] = table, Lookup{First: first, Sums: sums[index][:count], OnDone: countMiss}
 			for entry := range count {
-				sums[index][entry] = FromCRC(r.random.Uint32())
+				sums[index][entry] = min(Sum(r.random.Uint32()), Lost-1)
 			}
 		}
 		start := time.Now()

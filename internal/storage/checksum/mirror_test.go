@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/envelope"
 )
 
 // pageDamages change page 0, as writeStoredPages leaves it.
@@ -171,7 +172,7 @@ func TestFormat1TableOpensWithoutAMirror(t *testing.T) {
 	require.NoError(t, err)
 	pages, err := os.ReadFile("testdata/format1.checksums")
 	require.NoError(t, err)
-	summary, err := DecodeFormat1Summary(content, testVolumeID)
+	summary, _, err := envelope.Decode("TWDKSUMS", content)
 	require.NoError(t, err)
 	host := newFakeHost(1)
 	host.files[0].pages = map[int64][]byte{0: pages[:pageSize], pageSize: pages[pageSize:]}

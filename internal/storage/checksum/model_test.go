@@ -112,7 +112,7 @@ func (m *model) updateRange() {
 		}
 	default:
 		for index := range sums {
-			sums[index] = FromCRC(random.Uint32())
+			sums[index] = min(Sum(random.Uint32()), Lost-1)
 		}
 		m.table.Set(int64(first), sums)
 	}

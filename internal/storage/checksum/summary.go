@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-
-	"twindisk/internal/storage/envelope"
 )
 
 const (
-	format1SummaryMagic = "TWDKSUMS"
-	summaryHeaderSize   = 16
-	segmentHeaderSize   = 7
+	summaryHeaderSize = 16
+	segmentHeaderSize = 7
 	// maxGeneration keeps the generation counter far from overflow.
 	maxGeneration = math.MaxInt64
 )
@@ -76,18 +73,6 @@ func appendSegment(content []byte, index int, source *segment) []byte {
 		content = update.appendTo(content)
 	}
 	return content
-}
-
-// DecodeFormat1Summary converts the content of a volume's summary file of format 1 into a summary for Open.
-func DecodeFormat1Summary(content []byte, volumeID uint64) ([]byte, error) {
-	summary, _, err := envelope.Decode(format1SummaryMagic, content)
-	if err != nil {
-		return nil, err
-	}
-	if len(summary) < summaryHeaderSize || binary.LittleEndian.Uint64(summary) != volumeID {
-		return nil, fmt.Errorf("%w: the checksum summary does not belong to volume %#x", envelope.ErrDamaged, volumeID)
-	}
-	return summary, nil
 }
 
 func (t *Table) decodeSummary(content []byte) error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/platform/store"
 )
 
@@ -197,6 +198,17 @@ func (t *Table) HasUnknown(first, count int64) bool {
 		}
 	}
 	return false
+}
+
+// CollectUsedSegments returns the indexes of the segments that have pages or runs. It follows Open.
+func (t *Table) CollectUsedSegments() *rangeset.Set {
+	var indexes rangeset.Set
+	for index, candidate := range t.segments {
+		if !candidate.isShared() {
+			indexes.Add(rangeset.Range{First: int64(index), Count: 1})
+		}
+	}
+	return &indexes
 }
 
 // Close calls done once the lookups, listings, flushes, repairs and write-back in

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/storage/envelope"
 )
 
 func openTable(t testing.TB, host *fakeHost, cache *Cache, summary []byte) *Table {
@@ -40,10 +39,9 @@ func writeStoredPages(t testing.TB, host *fakeHost) []byte {
 	return flushTable(host, table)
 }
 
-func TestFromCRCAvoidsReservedValues(t *testing.T) {
+func TestComputeAvoidsReservedValues(t *testing.T) {
 	require.Equal(t, Zero, Compute(make([]byte, block.Size)))
 	require.True(t, isNonZero(Compute(bytes.Repeat([]byte{1}, block.Size))))
-	require.Less(t, FromCRC(^zeroBlockCRC), zeroIfUnknown)
 }
 
 func TestLargestVolumeNeedsNoIO(t *testing.T) {
@@ -162,10 +160,6 @@ func TestOpenRejectsInvalidSummary(t *testing.T) {
 	summary := writeStoredPages(t, host)
 	_, err := Open(host.getFiles(), host, NewCache(0), testVolumeID, summary[:len(summary)-1])
 	require.ErrorIs(t, err, errTruncated)
-	_, err = DecodeFormat1Summary(envelope.Encode(format1SummaryMagic, summary), testVolumeID+1)
-	require.ErrorIs(t, err, envelope.ErrDamaged)
-	_, err = DecodeFormat1Summary(summary, testVolumeID)
-	require.ErrorIs(t, err, envelope.ErrDamaged)
 }
 
 // FuzzSummaryAndPage adds valid checksums to its inputs, so that they reach the parsers.

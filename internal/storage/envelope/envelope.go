@@ -9,7 +9,7 @@ import (
 )
 
 // FormatVersion is the version of every structure that this program writes.
-const FormatVersion = 4
+const FormatVersion = 5
 
 const (
 	magicSize      = 8

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
@@ -274,48 +273,16 @@ func ReadCatalog(files store.FileSystem, readErrors *ReadErrors, logger *slog.Lo
 	})
 }
 
-func decodeCatalog(content []byte) (CatalogFile, error) {
-	var stored struct {
-		CatalogFile
-		// Deleting is the only removal of format 1.
-		Deleting *CatalogEntry `json:"deleting"`
-	}
-	if err := decodeJSON(catalogMagic, content, &stored); err != nil {
+func decodeCatalog(content []byte) (file CatalogFile, err error) {
+	if err := decodeJSON(catalogMagic, content, &file); err != nil {
 		return CatalogFile{}, err
 	}
-	file := stored.CatalogFile
-	file.IsMigrated = file.IsMigrated || file.StoreID == 0
-	if stored.Deleting != nil {
-		file.Catalog, file.Removals = file.WithTombstone(migrateTombstone(stored.Deleting.ID)), []CatalogEntry{*stored.Deleting}
-	}
-	file.migrateImportMarkers()
 	for _, entry := range file.Removals {
 		if err := entry.Validate(); err != nil {
 			return file, err
 		}
 	}
 	return file, file.Validate()
-}
-
-// migrateImportMarkers deletes each volume that has marked an unfinished import before format 4, and sets IsImporting of the marked one.
-func (f *CatalogFile) migrateImportMarkers() {
-	for _, marker := range f.Volumes {
-		name, isMarker := strings.CutSuffix(marker.Name, admin.ImportMarkerSuffix)
-		if !isMarker || marker.Size != block.Size {
-			continue
-		}
-		if entry, found := f.Find(name); found {
-			entry.IsImporting = true
-			f.Catalog = f.With(entry)
-		}
-		generation := Generation{Term: marker.Generation.Term, Counter: marker.Generation.Counter + 1}
-		f.Catalog, f.Removals = f.WithTombstone(Tombstone{ID: marker.ID, Generation: generation}), append(f.Removals, marker)
-	}
-}
-
-// migrateTombstone returns a tombstone that follows every entry of format 1.
-func migrateTombstone(id uint64) Tombstone {
-	return Tombstone{ID: id, Generation: Generation{Counter: 1}}
 }
 
 // Write atomically replaces the file at path, and then its mirror.

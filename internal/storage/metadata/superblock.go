@@ -3,6 +3,7 @@
 package metadata
 
 import (
+	"fmt"
 	"slices"
 
 	"twindisk/internal/base/block"
@@ -24,8 +25,6 @@ type Superblock struct {
 	Membership membership.State `json:"membership"`
 	Cursor     VerifyCursor     `json:"verify_cursor"`
 	Catalog    CatalogReference `json:"catalog"`
-	// LogOffsets holds, by volume ID, a lower bound for the end of the volume's durable write log.
-	LogOffsets map[uint64]uint64 `json:"log_offsets,omitempty"`
 }
 
 // CatalogReference is what the superblock knows of the catalog file.
@@ -42,21 +41,11 @@ func (r CatalogReference) Equal(other CatalogReference) bool {
 	return r.StoreID == other.StoreID && r.MinGeneration == other.MinGeneration && slices.Equal(r.Tombstones, other.Tombstones)
 }
 
-// rollbackFlagFormat is the first format that stores membership.State.IsRolledBack.
-const rollbackFlagFormat = 4
-
-func decodeSuperblock(content []byte) (Superblock, error) {
-	var stored struct {
-		Superblock
-		// DeletedIDs holds the tombstones of format 1.
-		DeletedIDs []uint64 `json:"tombstones"`
+// decodeSuperblock rejects a copy from before a conversion.
+func decodeSuperblock(content []byte) (superblock Superblock, err error) {
+	if _, version, err := envelope.Decode(superblockMagic, content); err == nil && version < envelope.FormatVersion {
+		return superblock, fmt.Errorf("%w: it has the earlier format %d", envelope.ErrDamaged, version)
 	}
-	err := decodeJSON(superblockMagic, content, &stored)
-	for _, id := range stored.DeletedIDs {
-		stored.Catalog.Tombstones = append(stored.Catalog.Tombstones, migrateTombstone(id))
-	}
-	if _, version, _ := envelope.Decode(superblockMagic, content); err == nil && version < rollbackFlagFormat {
-		stored.Membership.MigrateRollback(stored.Node)
-	}
-	return stored.Superblock, err
+	err = decodeJSON(superblockMagic, content, &superblock)
+	return superblock, err
 }

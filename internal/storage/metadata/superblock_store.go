@@ -23,7 +23,7 @@ import (
 // The header blocks are where format 1 stored its copies: they make an earlier twindisk refuse the file.
 const (
 	headerBlockCount, slotCount = 2, 2
-	// slotSize holds a log offset or a tombstone for each of MaxVolumeCount volumes.
+	// slotSize holds a tombstone for each of MaxVolumeCount volumes.
 	slotSize           = 160 << 10
 	superblockFileSize = headerBlockCount*block.Size + slotCount*slotSize
 )
@@ -84,20 +84,17 @@ func (s *SuperblockStore) IdentifyFiles(files store.FileSystem) (ids membership.
 
 // superblockFile is what Read has found in one file.
 type superblockFile struct {
-	// slots holds the copies of format 2 and later, and headers those of format 1.
-	slots, headers []storedCopy[Superblock]
+	slots []storedCopy[Superblock]
 	// slotErrors is indexed like slots.
 	slotErrors [slotCount]ReadErrors
 	// isFormatted means that the headers are of the current format and that the file is allocated.
 	isFormatted bool
-	// hasEarlierHeader means that a header is valid, and of an earlier format.
-	hasEarlierHeader bool
 	// isBlank means that the last header, which is written last, holds zeros.
 	isBlank bool
 }
 
-// Read returns the newest valid superblock of node in pair. It migrates an earlier format, and
-// rewrites a file that is damaged or stale. It fails if an unreadable copy may be the only one that has minRevision.
+// Read returns the newest valid superblock of node in pair. It rewrites a file that is damaged or stale.
+// It fails if an unreadable copy may be the only one that has minRevision.
 func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, node block.NodeID, minRevision uint64) (Superblock, error) {
 	decode := func(content []byte) (Superblock, uint64, error) {
 		superblock, err := decodeSuperblock(content)
@@ -107,7 +104,7 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 		return superblock, superblock.Generation, err
 	}
 	files := []superblockFile{s.readFile(t, 0, decode), s.readFile(t, 1, decode)}
-	newest, err := selectNewestCopy(slices.Concat(files[0].slots, files[1].slots, files[0].headers, files[1].headers))
+	newest, err := selectNewestCopy(slices.Concat(files[0].slots, files[1].slots))
 	if errors.Is(err, envelope.ErrDamaged) && !errors.Is(err, ErrForeign) && files[0].isBlank && files[1].isBlank {
 		return Superblock{}, ErrBlank
 	} else if err != nil {
@@ -127,16 +124,6 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 		}
 	}
 	s.generation = newest.generation
-	// After an interrupted migration, an earlier twindisk may have written format 1 again.
-	if old, err := selectNewestCopy(files[0].headers); err == nil && newest.generation <= slotCount {
-		logger.Info("migrating the superblock", "format", envelope.FormatVersion)
-		return old.value, s.Format(t, old.value)
-	}
-	// From here on an earlier twindisk refuses the directory, so the other files may change their format.
-	if files[0].hasEarlierHeader && files[1].hasEarlierHeader {
-		logger.Info("migrating the superblock", "format", envelope.FormatVersion)
-		return newest.value, s.Format(t, newest.value)
-	}
 	needsRewrite := false
 	for index, file := range files {
 		reason := file.slots[newest.generation%slotCount].compareWith(newest)
@@ -170,10 +157,7 @@ func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) 
 	for header := range int64(headerBlockCount) {
 		content, err := read(&otherErrors, header*block.Size, block.Size)
 		result.isFormatted = result.isFormatted && err == nil && bytes.Equal(content, superblockHeader)
-		_, version, headerErr := envelope.Decode(superblockMagic, content)
-		result.hasEarlierHeader = result.hasEarlierHeader || headerErr == nil && version < envelope.FormatVersion
 		result.isBlank = err == nil && slices.Max(content) == 0
-		result.headers = append(result.headers, decodeCopy(path, content, err, decode))
 	}
 	for slot := range uint64(slotCount) {
 		content, err := read(&result.slotErrors[slot], getSlotOffset(slot), block.Size)

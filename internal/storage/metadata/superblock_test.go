@@ -98,9 +98,9 @@ func TestSuperblockSurvivesPowerLossAndLossOfOneFile(t *testing.T) {
 				for isRepaired = true; ; {
 					durableNumber = superblock.Membership.Checkpoint
 					superblock.Membership.Checkpoint++
-					superblock.LogOffsets = map[uint64]uint64{}
+					superblock.Catalog.Tombstones = nil
 					for range f.world.Random.IntN(300) {
-						superblock.LogOffsets[f.world.Random.Uint64()] = f.world.Random.Uint64()
+						superblock.Catalog.Tombstones = append(superblock.Catalog.Tombstones, Tombstone{ID: f.world.Random.Uint64()})
 					}
 					require.NoError(t, s.Write(main, superblock))
 				}
@@ -176,9 +176,7 @@ func TestLargestSuperblockFitsOnFullDisk(t *testing.T) {
 	require.NoError(t, f.writeSuperblock(testSuperblock))
 	f.host.Disk.Faults.IsFull = true
 	expected := testSuperblock
-	expected.LogOffsets = map[uint64]uint64{}
 	for index := range uint64(MaxVolumeCount) {
-		expected.LogOffsets[math.MaxUint64-index] = math.MaxUint64
 		expected.Catalog.Tombstones = append(expected.Catalog.Tombstones, Tombstone{ID: math.MaxUint64 - index, Generation: Generation{Term: 1 << 30, Counter: 1 << 30}, NameDigest: math.MaxUint32})
 	}
 	require.NoError(t, f.writeSuperblock(expected))
@@ -187,72 +185,15 @@ func TestLargestSuperblockFitsOnFullDisk(t *testing.T) {
 	require.ErrorContains(t, f.writeSuperblock(tooLarge), "the limit is")
 	superblock, err := f.readSuperblock()
 	require.NoError(t, err)
-	require.Equal(t, expected.LogOffsets, superblock.LogOffsets)
 	require.Equal(t, expected.Catalog, superblock.Catalog)
 }
 
-func TestFormat1SuperblockMigratesAcrossPowerLoss(t *testing.T) {
-	writeFormat1 := func(f *fixture, checkpoint string) {
-		for index := range int64(headerBlockCount) {
-			f.host.Disk.SetBlock(superblockPath, index, encodeVersion(superblockMagic, 1, `{"pair":"pair0","node":"b","membership":{"checkpoint":`+checkpoint+`},"tombstones":[9]}`))
-		}
-	}
-	getVersion := func(f *fixture, index int64) uint32 {
-		_, version, _ := envelope.Decode(superblockMagic, f.host.Disk.GetCurrentBlock(superblockPath, index))
-		return version
-	}
-	for seed := range uint64(200) {
-		f, expected := newFixture(t, seed), uint64(7)
-		writeFormat1(f, "7")
-		f.runFor(f.world.DrawDelay(world.Delay{Max: 20 * time.Millisecond}), func(main *task.Task) { _, _, _ = f.openSuperblock(main) })
-		if getVersion(f, 0) == 1 && f.world.DrawBool(0.5) { // The earlier twindisk runs again.
-			writeFormat1(f, "8")
-			expected = 8
-		}
-		superblock, err := f.readSuperblock()
-		require.NoError(t, err)
-		require.Equal(t, expected, superblock.Membership.Checkpoint, "seed %d", seed)
-		require.Equal(t, []Tombstone{migrateTombstone(9)}, superblock.Catalog.Tombstones)
-		require.Equal(t, []uint32{4, 4}, []uint32{getVersion(f, 0), getVersion(f, 1)}, "an earlier twindisk must refuse both blocks")
-
-		require.NoError(t, f.writeSuperblock(withCheckpoint(10)))
-		f.editBlocks(superblockPath, f.zeroBlock)
-		writeFormat1(f, "7") // One file is restored from before the upgrade.
-		f.requireCheckpoint(10)
-	}
-}
-
-func TestFormat2SuperblockMigratesAcrossPowerLoss(t *testing.T) {
-	const stored = `{"pair":"pair0","node":"b","generation":1000,"membership":{"checkpoint":7}}`
-	for seed := range uint64(200) {
-		f := newFixture(t, seed)
-		for _, path := range []string{superblockPath, superblockPath + MirrorSuffix} {
-			for index := range int64(headerBlockCount) {
-				f.host.Disk.SetBlock(path, index, encodeVersion(superblockMagic, 2, ""))
-			}
-			f.host.Disk.SetBlock(path, getSlotOffset(1000)/block.Size, encodeVersion(superblockMagic, 2, stored))
-		}
-		f.runFor(f.world.DrawDelay(world.Delay{Max: 20 * time.Millisecond}), func(main *task.Task) { _, _, _ = f.openSuperblock(main) })
-		f.requireCheckpoint(7)
-		for _, path := range []string{superblockPath, superblockPath + MirrorSuffix} {
-			for _, index := range []int64{0, 1, getSlotOffset(0) / block.Size, getSlotOffset(1) / block.Size} {
-				_, version, err := envelope.Decode(superblockMagic, f.host.Disk.GetCurrentBlock(path, index))
-				require.NoError(t, err)
-				require.EqualValues(t, envelope.FormatVersion, version, "an earlier twindisk must refuse block %d of %s", index, path)
-			}
-		}
-	}
-}
-
-func TestFormat1CatalogMigrates(t *testing.T) {
-	files := textFiles{contents: map[string]string{testPath: string(encodeVersion(catalogMagic, 1,
-		`{"volumes":[{"id":1,"name":"vm00","size":4096,"provisioning":"thick","paths":["",""],"ready_size":0,"origin":"a"}],
-		"deleting":{"id":3,"name":"vm01","size":4096,"provisioning":"thick"}}`))}}
-	file, needsRewrite, err := ReadCatalog(files, &ReadErrors{}, discardLogger, testPath, 5)
-	require.NoError(t, err)
-	require.True(t, needsRewrite)
-	require.Equal(t, Catalog{Volumes: []CatalogEntry{validEntry}, Tombstones: []Tombstone{migrateTombstone(3)}, IsMigrated: true}, file.Catalog)
-	require.Equal(t, "vm01", file.Removals[0].Name)
+func TestSuperblockFileFromBeforeConversionIsRewritten(t *testing.T) {
+	f := newFixture(t, 1)
+	require.NoError(t, f.writeSuperblock(withCheckpoint(10)))
+	const restored = `{"pair":"pair0","node":"b","generation":1000,"membership":{"checkpoint":7}}`
+	f.host.Disk.SetBlock(superblockPath, getSlotOffset(1000)/block.Size, encodeVersion(superblockMagic, 4, restored))
+	f.requireCheckpoint(10)
 }
 
 func TestCatalogOfAnotherStoreIsIgnored(t *testing.T) {
