@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"bytes"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -35,19 +36,9 @@ type groupLog struct {
 
 // readGroupLog returns the newest generation. It refuses a payload that an image may lack.
 func (c *converter) readGroupLog(t *task.Task) (groupLog, error) {
-	// generations holds the records of each batch, from the longest copy.
-	generations, owner := map[uint64][][]byte{}, xxh3.HashString(c.DiskID)
+	generations := generationMap{}
 	err := c.readCopies(t, c.getPath(groupLogName), []string{"", ".mirror", ".mirror2"}, func(file *oldFile) error {
-		for index := range int64(segmentCount) {
-			generation, batches, err := readSegment(t, file, index*segmentSize, owner)
-			if err != nil {
-				return err
-			}
-			if len(batches) > len(generations[generation]) {
-				generations[generation] = batches
-			}
-		}
-		return nil
+		return generations.readFile(t, file, xxh3.HashString(c.DiskID))
 	})
 	if err != nil {
 		return groupLog{}, err
@@ -69,34 +60,53 @@ func (c *converter) readGroupLog(t *task.Task) (groupLog, error) {
 	return newest, nil
 }
 
-// readSegment follows the batches of owner in a segment up to the first invalid one.
-func readSegment(t *task.Task, file *oldFile, offset int64, owner uint64) (uint64, [][]byte, error) {
-	const readSize = 1 << 20
-	var content []byte
-	var generation uint64
-	var batches [][]byte
-	for start := 0; start < segmentSize; {
-		end := start + block.Size
-		if len(content) >= end {
-			end = max(end, start+int(littleEndian.Uint32(content[start+4:])))
+// generationMap holds the records of each batch of a generation, from its longest copy.
+type generationMap map[uint64][][]byte
+
+// readFile adds the newest generation of owner in file, and the earlier ones that it names.
+func (m generationMap) readFile(t *task.Task, file *oldFile, owner uint64) error {
+	offsets := map[uint64]int64{}
+	for offset := int64(0); offset < segmentCount*segmentSize; offset += segmentSize {
+		first, err := file.read(t, offset, block.Size)
+		if err != nil {
+			return err
 		}
-		if len(content) < min(end, segmentSize) {
-			more, err := file.read(t, offset+int64(len(content)), readSize)
-			if err != nil {
-				return 0, nil, err
-			}
-			content = append(content, more...)
+		if littleEndian.Uint64(first[12:]) == owner {
+			offsets[littleEndian.Uint64(first[28:])] = offset
+		}
+	}
+	var newest *groupLog
+	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(offsets))) {
+		if newest != nil && !slices.Contains(newest.earlierGenerations, generation) {
 			continue
 		}
+		batches, err := readSegment(t, file, offsets[generation])
+		if err != nil {
+			return err
+		}
+		if len(batches) > len(m[generation]) {
+			m[generation] = batches
+		}
+		if newest == nil && len(batches) > 0 {
+			newest = new(decodeGeneration(batches))
+		}
+	}
+	return nil
+}
+
+// readSegment returns the records of the batches of a segment, up to the first invalid one.
+func readSegment(t *task.Task, file *oldFile, offset int64) (batches [][]byte, err error) {
+	content, err := file.read(t, offset, segmentSize)
+	for start := 0; err == nil && start < segmentSize; {
 		batch := cutBatch(content[start:])
-		if batch == nil || int(littleEndian.Uint32(batch[8:])) != start || littleEndian.Uint64(batch[12:]) != owner ||
-			start > 0 && littleEndian.Uint64(batch[28:]) != generation {
+		// The bytes from 12 to 36 are the owner, the group log's ID and the generation.
+		if batch == nil || int(littleEndian.Uint32(batch[8:])) != start || !bytes.Equal(batch[12:36], content[12:36]) {
 			break
 		}
-		generation, batches = littleEndian.Uint64(batch[28:]), append(batches, batch[batchHeaderSize:])
+		batches = append(batches, batch[batchHeaderSize:])
 		start += (len(batch) + block.Size - 1) / block.Size * block.Size
 	}
-	return generation, batches, nil
+	return batches, err
 }
 
 // cutBatch returns the batch at the start of content, or nil. Formats 2 and 3 have a CRC32C.
