@@ -1,0 +1,7 @@
+package pair
+
+// IsServing reports that this node serves guests, under a lease during which no other node can.
+func (p *Pair) IsServing() bool {
+	now := p.Now()
+	return p.policy.Serve && now < p.machine.GetLeaseExpiry(now)
+}

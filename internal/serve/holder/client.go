@@ -1,0 +1,160 @@
+// Package holder is a node's side of the attachments: it gets tokens from the primary for the node's clients, keeps
+// them in the run directory, and lets a VM run only while its tokens are known to be current.
+//
+//	client.go      a client, and its state on each volume
+//	registry.go    attaches and detaches clients
+//	transfer.go    saves, loads and claims
+//	session.go     a connection's block.Device, which adds the token to each request
+//	record.go      the run directory
+//	vm_list.go     which VMs must not be restarted
+//	supervisor.go  heartbeats; suspends, resumes, kills and restarts VMs
+//
+// All of it runs on the control loop, except for a Device.
+package holder
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/serve/token"
+)
+
+// Process identifies a process within one boot.
+type Process struct {
+	PID int `json:"pid"`
+	// StartTime is in clock ticks since the boot.
+	StartTime uint64 `json:"start_time"`
+}
+
+// Kind is what a client is, which decides how the node recognizes it again.
+type Kind string
+
+// The values of Kind.
+const (
+	// VM needs its volumes for itself, and is killed if it loses one. It is known by its Process.
+	VM Kind = "vm"
+	// ReconnectingTool may reconnect without telling its user. It is known by its Process.
+	ReconnectingTool Kind = "reconnecting-tool"
+	// PlainTool ends with its connection.
+	PlainTool Kind = "plain-tool"
+	// Unidentified may reconnect from another process, as a QEMU behind a proxy does. It only reads.
+	Unidentified Kind = "unidentified"
+	// uri is whoever presents a result of CreateURI.
+	uri Kind = "uri"
+)
+
+// Identity describes the other end of a connection.
+type Identity struct {
+	Kind    Kind    `json:"kind"`
+	Process Process `json:"process,omitzero"`
+	// VMName is the name by which the Host knows a VM, or empty.
+	VMName string `json:"vm_name,omitzero"`
+	// IsIncoming means that the VM has been started in order to receive a saved state.
+	IsIncoming bool `json:"is_incoming,omitzero"`
+}
+
+func (i Identity) hasProcess() bool { return i.Kind == VM || i.Kind == ReconnectingTool }
+
+// grantState is a client's state on one volume. Its values are stored in the run directory.
+type grantState uint32
+
+const (
+	// opening awaits the token.
+	opening grantState = iota
+	// held has been granted the token.
+	held
+	// refused only reads, and never had the token.
+	refused
+	// lost has had the token, or was refused a claim. It never gets another.
+	lost
+	// standby awaits Load.
+	standby
+	// loaded and saved have a save ID, and claim the volume before their next request.
+	loaded
+	saved
+)
+
+type grant struct {
+	token.Grant
+	State grantState `json:"state"`
+	// OpenCount counts the connections that have not ended by request. A reconnection counts too, because it looks
+	// like a second connection beside one that has yet to reconnect.
+	OpenCount int `json:"open_count"`
+
+	// sharedState is State for the volume's loop.
+	sharedState atomic.Uint32
+	// changeCount tells whether a heartbeat's verdict concerns the present State.
+	changeCount  int
+	sessionCount int
+}
+
+func (g *grant) setState(state grantState) {
+	g.State = state
+	g.changeCount++
+	g.sharedState.Store(uint32(state))
+}
+
+type killStage uint8
+
+const (
+	notKilled killStage = iota
+	beingKilled
+	killed
+)
+
+type client struct {
+	// Identity.IsIncoming ends with a successful Load.
+	Identity
+	Grants []*grant `json:"grants,omitzero"`
+	// Snapshots holds the ID of each snapshot that the process has opened, by export name.
+	Snapshots map[string]string `json:"snapshots,omitzero"`
+
+	// callLock is held during each operation that calls the primary, so no claim overtakes a save.
+	callLock  task.Mutex
+	kill      killStage
+	isRemoved bool
+}
+
+func (c *client) findGrant(volumeID uint64) *grant {
+	if index := slices.IndexFunc(c.Grants, func(g *grant) bool { return g.VolumeID == volumeID }); index >= 0 {
+		return c.Grants[index]
+	}
+	return nil
+}
+
+func (c *client) listGrants(states ...grantState) []*grant {
+	return slices.DeleteFunc(slices.Clone(c.Grants), func(g *grant) bool { return !slices.Contains(states, g.State) })
+}
+
+func (c *client) hasState(state grantState) bool {
+	return slices.ContainsFunc(c.Grants, func(g *grant) bool { return g.State == state })
+}
+
+func (c *client) isLostVM() bool { return c.Kind == VM && c.hasState(lost) }
+
+func (c *client) mustBeKilled() bool { return c.isLostVM() && c.kill != killed }
+
+// getUsage returns "" for a grant that the primary need not know.
+func (c *client) getUsage(g *grant) token.Usage {
+	switch {
+	case g.State == opening && (c.Kind == ReconnectingTool || c.Kind == PlainTool):
+		return token.Joining
+	case g.State == opening || c.isLostVM(): // A lost VM keeps its other volumes until it has exited.
+		return token.Pending
+	case g.State == held && c.Kind == uri && g.sessionCount == 0:
+		return token.Idle
+	case g.State == held:
+		return token.Active
+	case g.State == loaded || g.State == saved:
+		return token.Candidate
+	default:
+		return ""
+	}
+}
+
+func setStates(grants []*grant, state grantState) {
+	for _, g := range grants {
+		g.setState(state)
+	}
+}

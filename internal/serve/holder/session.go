@@ -1,0 +1,157 @@
+package holder
+
+import (
+	"slices"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/task"
+)
+
+// Session is one connection of a client to a volume.
+type Session struct {
+	registry *Registry
+	client   *client
+	grant    *grant
+}
+
+func (r *Registry) newSession(c *client, g *grant) *Session {
+	g.sessionCount++
+	if c.Kind == ReconnectingTool {
+		g.OpenCount++
+		r.storeRecord()
+	}
+	return &Session{registry: r, client: c, grant: g}
+}
+
+// IsWritable reports that the client has the token, or may still claim it. Any goroutine may call it.
+func (s *Session) IsWritable() bool {
+	state := grantState(s.grant.sharedState.Load())
+	return state != refused && state != lost
+}
+
+// GetSavedSize returns the capacity in bytes that the guest knew at its latest save, or 0.
+func (s *Session) GetSavedSize() int64 { return s.grant.Size }
+
+// Close follows the connection's last request. hasDetached means that the client has ended the connection by request,
+// and so does not reconnect. Otherwise its attachment lasts until its process exits.
+func (s *Session) Close(hasDetached bool) {
+	c, g := s.client, s.grant
+	g.sessionCount--
+	if hasDetached && c.Kind == ReconnectingTool {
+		g.OpenCount--
+		s.registry.storeRecord()
+	}
+	isUnused := hasDetached && g.sessionCount == 0 && g.OpenCount == 0
+	if c.Kind == PlainTool || c.hasProcess() && isUnused && !c.isLostVM() {
+		s.registry.removeGrant(c, g)
+	}
+}
+
+// Device is the block.Device of a Session. It adds the token to each request, and holds the requests of a saved or
+// loaded VM until that has claimed its volumes. Only the volume's loop may use it.
+type Device struct {
+	backend block.Device
+	grant   *grant
+	token   block.Token
+	// isTool means that reads need no token, so a tool that a VM has replaced can finish its copy.
+	isTool bool
+
+	executor eventloop.Executor
+	session  *Session
+	// waiting holds the requests that await the claim. Their DeviceState is the Device.
+	waiting    []*block.Request
+	isClaiming bool
+}
+
+// NewDevice returns the session's view of backend, which leads to the volume's Router, and runs on executor.
+func (s *Session) NewDevice(executor eventloop.Executor, backend block.Device) *Device {
+	isTool := s.client.Kind != VM && s.client.Kind != uri
+	return &Device{
+		backend: backend, grant: s.grant, token: s.grant.Token, isTool: isTool, executor: executor, session: s,
+	}
+}
+
+// Size implements block.Device. Any goroutine may call it.
+func (d *Device) Size() int64 { return d.backend.Size() }
+
+// needsToken is false for the requests that a client may make without the attachment. QEMU flushes a disk that it has
+// given up or not yet taken, and probes a destination's first block when it starts.
+func (d *Device) needsToken(state grantState, request *block.Request) bool {
+	isRead := request.Op == block.OpRead || request.Op == block.OpExtents
+	switch state {
+	case refused:
+		return request.Op.IsWrite()
+	case standby:
+		return request.Op != block.OpFlush && (!isRead || request.Offset+request.Length > block.Size)
+	case loaded, saved:
+		return request.Op != block.OpFlush
+	default:
+		return !isRead || !d.isTool
+	}
+}
+
+// Admit implements block.Device.
+func (d *Device) Admit(request *block.Request) bool {
+	state := grantState(d.grant.sharedState.Load())
+	mayClaim := state == standby || state == loaded || state == saved
+	if !d.isClaiming && (!mayClaim || !d.needsToken(state, request)) {
+		return d.backend.Admit(request)
+	}
+	d.waiting, request.DeviceState = append(d.waiting, request), d
+	if !d.isClaiming {
+		d.isClaiming = true
+		d.startClaim()
+	}
+	return false
+}
+
+func (d *Device) startClaim() {
+	registry, process := d.session.registry, d.session.client.Process
+	scheduler := registry.options.Scheduler
+	scheduler.Post(func() {
+		scheduler.Go(func(t *task.Task) {
+			_ = registry.Claim(t, process) // Submit finds the result in the grant's state.
+			d.executor.Post(d.admitWaiting)
+		})
+	})
+}
+
+func (d *Device) admitWaiting() {
+	waiting := d.waiting
+	d.waiting, d.isClaiming = nil, false
+	for _, request := range waiting {
+		request.DeviceState = nil
+		if d.backend.Admit(request) {
+			request.OnAdmit()
+		}
+	}
+}
+
+// Submit implements block.Device.
+func (d *Device) Submit(request *block.Request) {
+	switch state := grantState(d.grant.sharedState.Load()); {
+	case !d.needsToken(state, request):
+		request.Token = block.Token{}
+		d.backend.Submit(request)
+	case state == held || state == saved: // A write that races with a save clears the save ID.
+		request.Token = d.token
+		d.backend.Submit(request)
+	case state == loaded: // The primary could not store the claim.
+		request.Err = block.ErrIO
+		request.OnDone()
+	default:
+		request.Err = block.ErrFenced
+		request.OnDone()
+	}
+}
+
+// Release implements block.Device.
+func (d *Device) Release(request *block.Request) {
+	if request.DeviceState != d {
+		d.backend.Release(request)
+		return
+	}
+	d.waiting = slices.DeleteFunc(d.waiting, func(other *block.Request) bool { return other == request })
+	request.DeviceState = nil
+}
