@@ -8,6 +8,7 @@ func TestMembership(t *testing.T) {
 		oneWriter          = property{"has_one_writer", "PROPERTY=1"}
 		acknowledgedWrites = property{"acknowledged_writes_survive", "PROPERTY=2"}
 		progress           = property{"recovers_without_operator", "PROPERTY=3"}
+		consentToDiscard   = property{"discard_needs_rejoin", "PROPERTY=5"}
 		consistentNodes    = property{"listed_nodes_are_consistent", "PROPERTY=4"}
 	)
 	const (
@@ -24,8 +25,10 @@ func TestMembership(t *testing.T) {
 			nodeFaults + " WITNESS_RESTART WITNESS_WIPE PROGRESS", witnessLoss + " SWITCHOVER PROGRESS", "DISK_RESTORE", "CLONE",
 			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone, "WITHDRAWAL CRASH SWITCHOVER WITNESS_RESTART PROGRESS", "WITHDRAWAL REBOOT CACHES",
 			soleRestore, confirmation + " HOST_CHANGE REBOOT CACHES PROGRESS",
+			"FORCE CRASH REBOOT", "FORCE WITNESS_WIPE",
 		},
 		largeConfigurations: []string{
+			"FORCE WITNESS_RESTORE", "FORCE WITNESS_WIPE CRASH REBOOT CACHES", "FORCE WITNESS_WIPE RESYNC_STEPS",
 			nodeFaults + " WITNESS_RESTART PROGRESS " + witnessLoss,
 			nodeFaults + " WITNESS_RESTART DISK_RESTORE",
 			"CLONE CRASH CLEAN_STOP WITNESS_RESTART",
@@ -88,6 +91,12 @@ func TestMembership(t *testing.T) {
 			"NO_WRITE_BACK_MARK":                   {soleRestore, acknowledgedWrites},
 			"NO_REQUIRED_TERM":                     {wipedClone, oneWriter},
 			"NO_TERM_STEP":                         {wipedClone + " IN_SYNC_WRITES", acknowledgedWrites},
+			"NO_LEASE_WAIT_FOR_PROMOTION":          {"FORCE", oneWriter},
+			"NO_PROMOTION_WAIT_IN_NEW_INCARNATION": {"FORCE WITNESS_WIPE", oneWriter},
+			"NO_UNFINISHED_PROMOTION":              {"FORCE", acknowledgedWrites},
+			"NO_FORCED_TERM_STEP":                  {"FORCE WITNESS_WIPE", acknowledgedWrites},
+			"NO_RIVAL_CHECK":                       {"FORCE WITNESS_WIPE", acknowledgedWrites},
+			"NO_DIVERGENCE":                        {"FORCE", consentToDiscard},
 			"STRICT_COPY_AND_WITNESS_LOSS":         {"DISK_RESTORE WITNESS_WIPE", acknowledgedWrites},
 		},
 		largeSwitches: map[string]counterexample{"NO_CONFIRMED_TERM": {"EXPOSED_RESTORE " + witnessLoss, acknowledgedWrites}},

@@ -119,6 +119,7 @@ func TestCommands(t *testing.T) {
 		{line: "promote --force", input: "no\n", output: `not confirmed`, exitCode: 2},
 		{line: "promote --force", input: "yes\n", status: degraded, output: `node b is down`, calls: "ForcePromote"},
 		{line: "rejoin --yes", output: `requires --discard-local-writes`, exitCode: 2},
+		{line: "rejoin", output: `nothing changed.*requires --discard-local-writes`, exitCode: 2},
 		{line: "rejoin --discard-local-writes --yes", output: `is lost`, calls: "DiscardLocalWrites"},
 	} {
 		t.Run(test.line, func(t *testing.T) {

@@ -13,14 +13,12 @@ import (
 )
 
 const (
-	promoteWarning = `Forced promotion makes node %s the only primary, without the witness's confirmation.
-  - If this node is not in sync, writes that its peer acknowledged are lost.
-  - If the peer still serves, both nodes accept writes and the copies diverge.
+	promoteWarning = `Forced promotion makes node %s the only primary, with its volumes as they are, and restarts its VMs.
+If this node is not in sync, writes that its peer acknowledged are lost.
 Power off the peer, or stop its daemon and its VMs, first.
 `
-	rejoinWarning = `Node %s will be overwritten with its peer's data.
-Every write that only this node holds is lost: 'twindisk verify report' lists the ranges.
-Copy any image that you need first.
+	rejoinWarning = `Node %s will be overwritten with its peer's data, and every write that only this node holds is lost.
+Copy any image that you need first. That of a volume which the peer lacks is kept.
 `
 )
 
@@ -58,13 +56,18 @@ func warnAboutUncheckedImages(cmd *cobra.Command, status admin.Status) {
 }
 
 func newPromoteCommand() *cobra.Command {
-	return newDestructiveCommand(&cobra.Command{Use: "promote --force", Short: "Make this node the only primary, even if that loses writes"},
-		"force", promoteWarning, localNode.ForcePromote)
-}
-
-func newRejoinCommand() *cobra.Command {
-	return newDestructiveCommand(&cobra.Command{Use: "rejoin --discard-local-writes", Short: "Resync this node from its forcibly promoted peer"},
-		"discard-local-writes", rejoinWarning, localNode.DiscardLocalWrites)
+	cmd := &cobra.Command{Use: "promote --force", Short: "Make this node the only primary, even if that loses writes"}
+	isForced := cmd.Flags().Bool("force", false, "accept that writes can be lost (required)")
+	isConfirmed := cmd.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
+	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, _ []string) error {
+		if !*isForced {
+			return errors.New("promote can lose writes, so it requires --force; for a planned role change, use switchover")
+		}
+		if err := confirmLoss(cmd, node, promoteWarning, *isConfirmed); err != nil {
+			return err
+		}
+		return changeRole(cmd, node, node.ForcePromote)
+	})
 }
 
 func newConfirmPairCommand() *cobra.Command {
@@ -81,30 +84,22 @@ func newConfirmPairCommand() *cobra.Command {
 	})
 }
 
-// newDestructiveCommand runs action only with the flag guardFlag and after a confirmation.
-func newDestructiveCommand(cmd *cobra.Command, guardFlag, warning string, action func(localNode, context.Context) error) *cobra.Command {
-	var isAccepted, isConfirmed bool
-	cmd.Flags().BoolVar(&isAccepted, guardFlag, false, "accept that writes can be lost (required)")
-	cmd.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
-	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, _ []string) error {
-		if !isAccepted {
-			return fmt.Errorf("%s can lose writes, so it requires --%s; for a planned role change, use switchover", cmd.Name(), guardFlag)
-		}
-		status, err := node.readStatus(cmd.Context())
-		if err != nil {
-			return err
-		}
-		prompt := cmd.ErrOrStderr()
-		fmt.Fprintf(prompt, "Node %s of pair %s is %s, %s, in term %d.\n", status.Node, status.Pair, status.Role, status.State, status.Term)
-		for _, problem := range status.Problems {
-			fmt.Fprintln(prompt, "Problem:", problem)
-		}
-		fmt.Fprintf(prompt, warning, status.Node)
-		if !isConfirmed && !askConfirmation(cmd) {
-			return errors.New("not confirmed, so nothing changed; a script passes --yes")
-		}
-		return changeRole(cmd, node, func(ctx context.Context) error { return action(node, ctx) })
-	})
+// confirmLoss prints the node's problems and warning, and asks the operator unless isConfirmed.
+func confirmLoss(cmd *cobra.Command, node localNode, warning string, isConfirmed bool) error {
+	status, err := node.readStatus(cmd.Context())
+	if err != nil {
+		return err
+	}
+	prompt := cmd.ErrOrStderr()
+	fmt.Fprintf(prompt, "Node %s of pair %s is %s, %s, in term %d.\n", status.Node, status.Pair, status.Role, status.State, status.Term)
+	for _, problem := range status.Problems {
+		fmt.Fprintln(prompt, "Problem:", problem)
+	}
+	fmt.Fprintf(prompt, warning, status.Node)
+	if !isConfirmed && !askConfirmation(cmd) {
+		return errors.New("not confirmed, so nothing changed; a script passes --yes")
+	}
+	return nil
 }
 
 func askConfirmation(cmd *cobra.Command) bool {

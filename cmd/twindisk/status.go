@@ -121,6 +121,9 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 	if status.DirtyBytes > 0 {
 		fmt.Fprintf(table, "Awaiting resync:\t%s\n", formatBytes(status.DirtyBytes))
 	}
+	if status.Rejoin != nil {
+		fmt.Fprintf(table, "Comparison:\t%s\n", describeComparison(*status.Rejoin))
+	}
 	if resync := status.Resync; resync.Running {
 		fmt.Fprintf(table, "Resync:\t%s copied; %s of %s scanned, including holes; %s left at this rate\n",
 			formatBytes(resync.CopiedBytes), formatBytes(resync.DoneBytes), formatBytes(resync.TotalBytes), formatSeconds(resync.ETASeconds))

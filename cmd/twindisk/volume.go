@@ -182,8 +182,7 @@ func newVolumeDeleteCommand() *cobra.Command {
 		if err := node.DeleteVolume(ctx, name); err != nil {
 			return err
 		}
-		existed := slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name }) ||
-			slices.Contains(status.RefusedVolumes, name)
+		existed := slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name })
 		format := "Deleted volume %s."
 		if !existed {
 			format = "Volume %s does not exist."

@@ -94,9 +94,8 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 		stored = &current
 		c.latest.Store(nil)
 	}
-	conditions := []clientv3.Cmp{stored.compareValue(IncarnationKey), stored.compareValue(c.prefix + recordKey)}
-	if !expected.MatchesAnyLease {
-		conditions = append(conditions, stored.compareValue(c.prefix+leaseKey))
+	conditions := []clientv3.Cmp{
+		stored.compareValue(IncarnationKey), stored.compareValue(c.prefix + recordKey), stored.compareValue(c.prefix + leaseKey),
 	}
 	writes := []clientv3.Op{clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
 	if record != stored.Record { // A renewal must keep the record's revision, on which publications are conditional.

@@ -21,3 +21,5 @@ A wall clock that jumped during a node's outage could misorder the two: see [L19
 **Rejected on paper.** Letting any valid promotion prevail: a promoted node that dies, and returns a month after its peer has resumed, would serve month-old data.
 Stopping both nodes in every conflict: that reopens L38 and L94, which the evidence decides.
 Dating the hello by the latest step was tried: a process that was paused during the promotion then seemed to have served through it.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A returning peer has no lease, since the witness holds every promotion. Tests: `TestReturningPrimaryNeverServesBesidePromotedNode`, `TestLaterPromotionOutlastsReturnOfWrongNode` and `TestLaterPromotionPrevails`.

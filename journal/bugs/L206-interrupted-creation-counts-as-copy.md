@@ -18,3 +18,5 @@
 **Remains.** A creation that an earlier release had begun and linked has no stage. If the node then also loses its catalog and is promoted, its files still count.
 
 **Tests.** `TestInterruptedCreationIsNoCopyAfterPromotion` and the others in its file, which end the process or cut the power at each step, for each kind of volume. `TestFinishedVolumeCountsAfterLossOfCatalog` is the opposite case.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A volume that the promoted node's catalog lacks keeps both images. Tests: `TestUnfinishedVolumeIsNoCopyAfterLossOfCatalog`.

@@ -13,3 +13,5 @@
 **What remains.** Format 1 has no tombstones, so two histories leave the same catalogs: the promoted node has missed the creation, or it has deleted the volume. The image is kept in both, and the operator can adopt it.
 
 **Tests.** `TestEarlierPromotionProtectsNamedImageOfFormat1`, and the expected failure.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). No volume returns after any promotion, so the kept image is the intended result. Tests: `TestVolumeThatFormat1DeletedDoesNotReturn` and `TestEarlierPromotionProtectsNamedImageOfFormat1`.

@@ -20,3 +20,5 @@ It is still taken whole and reported as `accepted-loss`, and the quarantine keep
 The expected failure `L228-old-image-overwrites-unfinished-copy.py` shows that on the real programs: the promoted node serves the backup's version. Its control keeps the current image.
 
 **Tests.** `TestOutdatedPeerOverwritesNoUnfinishedFirstCopy`. `TestImageWithoutMetadataCompletesUnfinishedFirstCopy` is the opposite case.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A volume whose first copy is unfinished is offline on a promoted node, and both images are kept. Tests: `TestUnfinishedFirstCopyIsOfflineAndKeepsBothImages`.

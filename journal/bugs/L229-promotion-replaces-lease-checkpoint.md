@@ -1,6 +1,6 @@
 # L229: A forced promotion replaces the only evidence of a recent rollback
 
-**Found by** a model that fixed [L232](L232-divergence-erases-rollback.md), in the simulator. **State:** open.
+**Found by** a model that fixed [L232](L232-divergence-erases-rollback.md), in the simulator. **State:** closed.
 
 **Symptom.** A sole node acknowledges flushed writes, crashes, and has its metadata restored from a backup of about its last second of service. Its peer is promoted by force before it starts again.
 The node is then `diverged`, but finds no rollback. Its reports omit the writes that `rejoin` will discard, as in [L233](L233-rolled-back-metadata-hides-discarded-blocks.md).
@@ -15,3 +15,5 @@ After the promotion, its metadata, its peer and the witness are the same in both
 Treating every diverged node as rolled back would report whole volumes after each forced promotion, and fail reads of intact blocks after a second one. Neither only refuses or waits, so both were left out of the last batch of fixes.
 
 **Test.** The expected failure `L229-promotion-hides-recent-rollback.py`: the reports omit all 100 flushed blocks. With `--control`, the node starts once before the promotion, and reports them.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). The list of discarded blocks comes from a comparison of content, and a rejoining node is no source. Tests: `TestDivergedNodeReportsWritesAfterUnnoticedRollback` and `TestRejoiningNodeIsNoSourceOfRepair`.

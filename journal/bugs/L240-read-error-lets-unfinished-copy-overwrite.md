@@ -14,3 +14,5 @@ L228's fix is kept, since without it a blank image replaced the only copy after 
 
 **Tests.** `TestUnfinishedFirstCopyOverwritesNoBrieflyUnreadableData` fails without the fix, and the finder's script exits with 0. Its first form, with a lasting error, failed after the fix too, which showed the remainder.
 `L240-read-error-outlasts-rejoin.py` is the expected failure, with an error of 30 s.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A volume whose first copy is unfinished is offline on a promoted node, and both images are kept. Tests: `TestUnfinishedFirstCopyIsOfflineAndKeepsBothImages`, with the unreadable image.

@@ -1,6 +1,6 @@
 # L244: a damaged image without metadata overwrites an unfinished first copy
 
-**Found by** the simulator (`TestRandomFaults` on 99e86d1: seed 80064913 with `-min-storage-faults 3`). **State:** open. It is no regression of the latest fixes: its test has the same result on ac8ffa2.
+**Found by** the simulator (`TestRandomFaults` on 99e86d1: seed 80064913 with `-min-storage-faults 3`). **State:** closed. It is no regression of the latest fixes: its test has the same result on ac8ffa2.
 
 **How it shows.** A node has copied a part of a volume when its peer loses that volume's metadata, in the seed by a restore without a reboot. One of the peer's blocks is then damaged.
 The node is promoted by force, and the peer rejoins. The damaged block replaces the intact copy, so both images hold bytes that no guest has sent.
@@ -12,3 +12,5 @@ Without a checksum or a log on the peer, damage looks like a write that followed
 **Not done.** Keeping both copies of each differing block, as for a peer that is refused as a source, would need a repair for every write that did follow the copy. It was not tried.
 
 **Test.** `TestDamagedImageWithoutMetadataOverwritesUnfinishedFirstCopy` shows the overwrite, the report and the quarantine. The oracle does not excuse it, so random seeds can still fail this way.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A volume whose first copy is unfinished is offline on a promoted node, and both images are kept. Tests: `TestUnfinishedFirstCopyIsOfflineAndKeepsBothImages`, with the damaged image.

@@ -16,3 +16,5 @@ One is not enough, because the last swap of a dead process can take effect late.
 
 **Tests.** `TestPromotionIsRefusedBesideSlowRenewals` and `TestPromotedNodeYieldsToLeaseHolder` in the simulator, `TestOnlyReadsRuleOutOtherServer` and `TestPromotionStopsBesideLiveLease`
 in `internal/membership`, and the model in `spec/promotion`.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A promotion is a swap at the witness, after the lease has expired. Tests: `TestPromotionIsRefusedWithoutWitness`, `TestPromotionIsRefusedBesideSlowRenewals` and `TestPromotionOutwaitsLease`.

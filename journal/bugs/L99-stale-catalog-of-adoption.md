@@ -11,3 +11,5 @@
 **Test.** `TestStaleCatalogOfAdoptionKeepsPromotedWrites` and `TestStaleCatalogFinishesNoPartialAdoption`.
 
 **What remains.** By reading, a replica that lacks a checksum and has not served alone, or has lost the volume's metadata too, still takes the peer's copy.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A promoted node takes no volume from its peer. One that it has not finished keeps both images. Tests: `TestRejoinKeepsVolumeThatOnlyPeerFinished` and `TestUnfinishedVolumeIsNoCopyAfterLossOfCatalog`.

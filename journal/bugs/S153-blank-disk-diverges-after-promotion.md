@@ -11,3 +11,5 @@
 **Still open.** The node waits for `rejoin --discard-local-writes`, and loses nothing. Until it has its peer's catalog, it cannot tell a new disk from a lost data directory whose volumes have named images.
 
 **Test.** `S153-blank-disk-waits-for-rejoin.py`. `TestUnfinishedFirstCopyStaysReadableIfPeerIsBlank` met the bug in one seed, and now starts the blank node once the witness holds the promotion.
+
+**Closed** by [the rule for forced promotions](../design/forced-promotion.md). A node whose images are blank or equal rejoins by itself. Tests: `TestNodeWithoutDifferingDataRejoinsByItself`.

@@ -24,7 +24,12 @@
 #else
 #define must_read_witness(m, other) (machine[m].has_lost_state && (!machine[other].has_seen_confirmed || machine[other].pending))
 #endif
-#define can_connect(m) (!must_read_witness(m, 1) && \
+#ifdef FORCE
+#define runs_promotion(m) machine[m].is_promoting
+#else
+#define runs_promotion(m) false
+#endif
+#define can_connect(m) (!runs_promotion(m) && !runs_promotion(1) && !must_read_witness(m, 1) && \
   is_idle(m, 1) && is_idle(1, m) && term[m] == term[1] && record[m] == record[1] && \
   !can_land(m, 1) && !can_land(1, m) && machine[m].defect != DIVERGED && machine[1].defect != DIVERGED && (is_authority(m) || is_authority(1)))
 #define is_authority(m) (is_node_listed(m) && !machine[m].defect)

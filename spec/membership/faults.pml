@@ -2,6 +2,9 @@
 
 inline crash(m) {
   disconnect(m); set_unsent(m, 0);
+#ifdef FORCE
+  machine[m].is_promoting = 0;
+#endif
 #ifndef NO_OWN_RENEWAL
   machine[m].has_lease = 0;
 #endif
@@ -87,7 +90,7 @@ inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 
 #endif
 
 bit has_reset_witness;
-inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness(); has_only_restarted = 0 }
+inline wipe_witness() { note_witness_loss; set_promotion(WITNESS, 0, 0); term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness(); has_only_restarted = 0 }
 inline back_up_witness() { copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
 inline restore_witness() {
   note_witness_loss; copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness();

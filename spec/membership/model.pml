@@ -27,7 +27,7 @@ byte healing_swap_count;
 #define is_exposed (own_node == 0 && checkpoint[WITNESS] > checkpoint[self])
 #endif
 /* A swap follows a read of the witness, which the node has acted on. */
-#define has_read_witness (term[WITNESS] <= term[self] && !is_exposed)
+#define has_read_witness (!is_newer(self, WITNESS) && !is_exposed)
 
 #define holds_read_lease(m) (machine[m].peer == self && is_primary(m))
 #ifdef NO_READ_LEASE_WAIT
@@ -103,7 +103,12 @@ byte healing_swap_count;
 #define is_resynced (leads_mirroring(self) && !machine[self].is_resyncing)
 
 /* A diverged node waits for an operator, and the other two machines are then a pair without a clone. */
+#ifdef FORCE
+#define has_diverged false
+#include "promotion.pml"
+#else
 #define has_diverged (machine[0].defect == DIVERGED || machine[COPY].defect == DIVERGED)
+#endif
 
 proctype Node(byte self) provided (!is_excused && !has_diverged) {
 end:
@@ -122,14 +127,14 @@ end:
   :: d_step { own_node == 0 && machine[self].is_resyncing && is_link_up(self) -> finish_merges(self) }
 #endif
 #ifndef NO_TERM_EXCHANGE
-  :: d_step { own_node == 0 && term[1] > term[self] -> adopt_record(self, 1); renumber_terms() }
-  :: d_step { own_node == 0 && term[self] > term[1] -> adopt_record(1, self); renumber_terms() }
+  :: d_step { own_node == 0 && is_newer(self, 1) -> adopt_record(self, 1); renumber_terms() }
+  :: d_step { own_node == 0 && is_newer(1, self) -> adopt_record(1, self); renumber_terms() }
 #endif
 
   /* Reading the witness. */
-  :: d_step { term[WITNESS] > term[self] || is_exposed ->
+  :: d_step { is_newer(self, WITNESS) || is_exposed ->
        if :: is_exposed -> set_defect(self, OUTDATED); machine[self].has_lost_state = 1; checkpoint[self] = 1 :: else fi;
-       if :: term[WITNESS] > term[self] -> adopt_record(self, WITNESS); renumber_terms() :: else fi;
+       if :: is_newer(self, WITNESS) -> adopt_record(self, WITNESS); renumber_terms() :: else fi;
        skip }
   :: d_step { has_read_witness && is_confirmed(self) && is_sole(self) && !machine[self].defect && !machine[self].has_held_lease && !has_granted_lease ->
        machine[self].has_held_lease = 1; machine[self].is_up_to_date = 1; machine[self].has_seen_confirmed = self == 1 && can_lose_state }
@@ -197,6 +202,14 @@ end:
   /* Meanwhile the lost record is written back, unconfirmed. A late write of it is a restore of the witness. */
   :: d_step { !is_witness_confirmed && !term[SWAP] && machine[self].has_held_lease && term[WITNESS] < term[self] ->
        copy_record(WITNESS, self); is_record_written_back = marks_write_back; renumber_terms() }
+
+#ifdef FORCE
+  :: d_step { can_promote -> send_promotion(false) }
+  :: d_step { can_promote && promotion_count > 0 -> send_promotion(true) }
+  :: d_step { machine[self].is_promoting && machine[self].is_promoting == promotion[self] && is_sole(self) -> finish_promotion() }
+  :: d_step { machine[self].is_promoting -> machine[self].is_promoting = 0 }
+  :: d_step { machine[self].defect == DIVERGED && !is_promoted(self) -> machine[self].defect = OUTDATED; machine[self].has_own_history = 0 }
+#endif
 
 #ifdef CRASH
   :: d_step { !is_healing -> crash(self) }

@@ -17,6 +17,12 @@ inline check_acquisition() {
 #define may_lose_writes has_lost_evidence
 #endif
 
+#ifdef FORCE
+#define has_promotion (promotion_count > 0) /* INCONSISTENT then also marks an unfinished one */
+#else
+#define has_promotion false
+#endif
+
 #define one_writer (serves(0) + serves(1) + serves(COPY) <= 1)
 #define is_listed_but_inconsistent(m) (!is_degraded(WITNESS) && is_witness_confirmed && get_instance(WITNESS, m) == (m) && machine[m].defect == INCONSISTENT)
 #define serves_stale_data(m) (serves(m) && (!machine[m].is_current || machine[m].has_lost_cache))
@@ -29,7 +35,7 @@ inline check_acquisition() {
 #endif
 #define is_checked(number) (PROPERTY == 0 || PROPERTY == number)
 /* Spin prints the expression of a failed assertion, so each has a name. */
-hidden byte has_one_writer, acknowledged_writes_survive, recovers_without_operator, listed_nodes_are_consistent;
+hidden byte has_one_writer, acknowledged_writes_survive, recovers_without_operator, listed_nodes_are_consistent, discard_needs_rejoin;
 
 proctype Monitor() provided (!is_excused) {
 end:
@@ -39,7 +45,11 @@ end:
        acknowledged_writes_survive = 0; assert(acknowledged_writes_survive) }
   :: is_checked(3) && is_healing && (timeout && !is_in_sync || healing_swap_count > MAX_HEALING_SWAP_COUNT) ->
        recovers_without_operator = 0; assert(recovers_without_operator)
-  :: d_step { is_checked(4) && copy_status == NO_COPY && (is_listed_but_inconsistent(0) || is_listed_but_inconsistent(1)) ->
+  :: d_step { is_checked(4) && copy_status == NO_COPY && !has_promotion && (is_listed_but_inconsistent(0) || is_listed_but_inconsistent(1)) ->
        listed_nodes_are_consistent = 0; assert(listed_nodes_are_consistent) }
+#ifdef FORCE
+  :: d_step { is_checked(5) && is_link_up(0) && machine[0].is_mirroring && (machine[0].has_own_history || machine[1].has_own_history) ->
+       discard_needs_rejoin = 0; assert(discard_needs_rejoin) }
+#endif
   fi
 }

@@ -26,6 +26,17 @@ byte last_peer;
 #define get_instance(r, n) (record[r] >> (2 + 3 * (n)) & 7)
 byte record[6];
 
+#ifdef FORCE
+/* Record.ForcedTerm as the number of its promotion, and Record.IsForced. The indices are those of record. */
+byte promotion[6], promotion_count;
+bit is_forced[6];
+#define set_promotion(r, number, forced) promotion[r] = number; is_forced[r] = forced
+#define is_promoted(m) (is_forced[m] && is_primary(m))
+#else
+#define set_promotion(r, number, forced) skip
+#define is_promoted(m) false
+#endif
+
 bit is_witness_confirmed = 1; /* the record was written in the witness's current incarnation */
 bit is_lease_released;
 bit is_record_written_back; /* only with SOLE_RESTORE: the record has no lease, since the witness had lost it */
@@ -61,6 +72,10 @@ typedef Machine {
   bit has_lease;
 #ifdef WITHDRAWAL
   bit is_unsent; /* no attempt of the pending swap has had an effect, or can have one */
+#endif
+#ifdef FORCE
+  byte is_promoting; /* the number of the promotion whose command runs, or 0 */
+  bit has_own_history; /* history: a promotion has selected the peer's, and no operator has discarded this one */
 #endif
   /* History, which no node can read. */
   bit is_current;   /* the disk holds every acknowledged write, unless it has lost its cache */
@@ -134,7 +149,7 @@ inline renumber_terms() {
 }
 
 inline copy_record(to, from) {
-  term[to] = term[from]; record[to] = record[from]
+  term[to] = term[from]; record[to] = record[from]; set_promotion(to, promotion[from], is_forced[from])
 }
 
 inline disconnect(m) {
@@ -162,8 +177,33 @@ inline set_defect(m, new_defect) {
 #define keeps_connection(m, r) (machine[m].is_mirroring && !predates_last_peer(r) && get_primary(r) == get_primary(m) && is_degraded(r) <= is_degraded(m) && \
   (is_degraded(r) || get_instance(r, 1 - node_of(m)) == machine[m].peer_instance && get_instance(r, node_of(m)) == (m)))
 
-/* Machine m durably adopts record r, of a higher term, which resolves its swap. */
+/* A promoted node takes its peer's promotion only from a confirmed record, and such a record whatever its term. */
+#if defined(FORCE) && !defined(NO_RIVAL_CHECK)
+#define is_rival_of(m, r) (is_promoted(m) && get_primary(r) != node_of(m))
+#define is_newer(m, r) ((r) == WITNESS && is_witness_confirmed && is_rival_of(m, r) || term[r] > term[m] && !(is_rival_of(m, r) && is_forced[r]))
+#else
+#define is_newer(m, r) (term[r] > term[m])
+#endif
+#ifdef NO_UNFINISHED_PROMOTION
+#define UNFINISHED 0
+#else
+#define UNFINISHED INCONSISTENT
+#endif
+#ifdef NO_DIVERGENCE
+#define DISCARDED OUTDATED
+#else
+#define DISCARDED DIVERGED
+#endif
+
+/* Machine m durably adopts record r, which resolves its swap. */
 inline adopt_record(m, r) {
+#ifdef FORCE
+  term[PROPOSED + m] = maximum(term[PROPOSED + m], term[m]);
+  if
+  :: promotion[r] != promotion[m] -> set_defect(m, (get_primary(r) == m -> UNFINISHED : DISCARDED)); machine[m].has_held_lease = 0
+  :: else
+  fi;
+#endif
   if :: is_replaced(m, r) || is_foreign_instance(m, r) -> set_defect(m, DIVERGED) :: else fi;
   if
   :: keeps_connection(m, r) -> copy_record(m, r)
@@ -184,6 +224,7 @@ inline adopt_record(m, r) {
 }
 
 inline discard_swap() {
+  set_promotion(SWAP, 0, 0);
   term[SWAP] = 0; record[SWAP] = 0; checkpoint[SWAP] = 0; swap_sender = NONE; is_swap_release = 0
 }
 
@@ -220,7 +261,7 @@ inline send_swap(m) {
 #endif
   term[PROPOSED + m] = term[SWAP];
 #endif
-  record[SWAP] = next_record;
+  record[SWAP] = next_record; set_promotion(SWAP, promotion[m], is_forced[m] && is_degraded(SWAP));
   checkpoint[SWAP] = checkpoint[WITNESS] || node_of(m) == 0 && is_degraded(SWAP) && checkpoint[m];
   swap_sender = (is_degraded(SWAP) && get_instance(SWAP, get_primary(SWAP)) == m -> m : NONE);
   renumber_terms()

@@ -191,7 +191,11 @@ func TestVMWithoutHooksIsAWarning(t *testing.T) {
 
 func TestRejoinDoesNotBlameTheDisk(t *testing.T) {
 	f := startFixture(t)
+	f.StopNodes(syscall.SIGKILL, nodeB)
+	f.AwaitDegraded(nodeA)
+	f.WriteVolume(nodeA, "vm00", 0, pairtest.GenerateData(1, block.Size))
 	f.StopNodes(syscall.SIGKILL, nodeA)
+	f.StartNodes(nodeB)
 	f.WaitUntil("node b accepts the promotion", func() bool { return f.StartCommand(nodeB, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 	f.StartNodes(nodeA)
 	f.waitForProblem("rejoin --discard-local-writes")

@@ -188,12 +188,16 @@ var pairFaults = map[string]func(p *pair){
 		p.crashNodes(p.drawStopSignal(), stale)
 		startStaleNode(p, stale, func() {})
 	},
-	"isolate-long-timeout":   isolateWithLongTimeout,
-	"switchover":             (*pair).switchOver,
-	"kill-clients":           killClients,
-	"cancel-switchover":      cancelSwitchover,
-	"cancel-verify":          cancelVerify,
-	"cancel-volume-commands": cancelVolumeCommands,
+	"promote-survivor":            func(p *pair) { promoteSurvivor(p, p.drawNode()) },
+	"promote-wrong-node-first":    func(p *pair) { promoteWrongNodeFirst(p, p.drawNode()) },
+	"promote-equal-copy":          promoteEqualCopy,
+	"promote-beside-serving-peer": promoteBesideServingPeer,
+	"isolate-long-timeout":        isolateWithLongTimeout,
+	"switchover":                  (*pair).switchOver,
+	"kill-clients":                killClients,
+	"cancel-switchover":           cancelSwitchover,
+	"cancel-verify":               cancelVerify,
+	"cancel-volume-commands":      cancelVolumeCommands,
 	"damage-read-blocks": func(p *pair) {
 		p.damageBlocks(p.drawNode(), history.ColdOffset, history.ColdLength)
 		p.sleepBetween(0, 1000)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type ExpectedReports struct {
 	Dropped []Damage
 	// Unreadable holds the blocks whose reads have failed. They may be reported as read-error, and must be if their value is true.
 	Unreadable map[Damage]bool
+	// Discarded holds the blocks in which a rejoining node differs from its promoted peer. They must be reported as forced-promotion.
+	Discarded map[Damage]bool
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
@@ -60,6 +63,8 @@ func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage)
 		return isOutdated && e.HasRestoredNodeServedAlone
 	case divergence.ChecksumMismatch:
 		return isOutdated || slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block)
+	case divergence.ForcedPromotion:
+		return e.Discarded[block]
 	case divergence.ReadError:
 		_, isUnreadable := e.Unreadable[block]
 		return isUnreadable
@@ -85,10 +90,11 @@ func CheckReports(reports []divergence.Report, expected ExpectedReports) []Viola
 	for _, report := range reports {
 		var intactBlocks []Damage
 		coversNewDivergence := false
+		mayCoverIntactBlocks := report.Coarse && (report.Cause == divergence.Unverified || report.Cause == divergence.ForcedPromotion)
 		for _, block := range listBlocks(report) {
 			if expected.isNewDivergence(report, block) {
 				reported[block], coversNewDivergence = true, true
-			} else if !earlier[reportedBlock{block, report.Cause}] && (!report.Coarse || report.Cause != divergence.Unverified) {
+			} else if !earlier[reportedBlock{block, report.Cause}] && !mayCoverIntactBlocks {
 				intactBlocks = append(intactBlocks, block)
 			}
 		}
@@ -99,7 +105,7 @@ func CheckReports(reports []divergence.Report, expected ExpectedReports) []Viola
 				intactBlocks[:min(len(intactBlocks), 3)], expected.Injected)})
 		}
 	}
-	required := slices.Clone(expected.Injected)
+	required := slices.AppendSeq(slices.Clone(expected.Injected), maps.Keys(expected.Discarded))
 	for block, isRequired := range expected.Unreadable {
 		if isRequired {
 			required = append(required, block)

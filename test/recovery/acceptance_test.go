@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"os"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -81,6 +82,10 @@ func TestForcedPromotionAfterOutageReleasesNoDamage(t *testing.T) {
 					p.requireOldBlocksFail(damaged)
 				}
 				p.rejoin(damaged.Peer())
+				p.requireBlocks(firstOldIndex, oldCount) // The rejoining node is no source without this command.
+				repair := p.StartCommand(p.AwaitInSync(), "repair", "vm00", "--source", damaged.Peer().String(), "--accept-loss",
+					"--offset", strconv.Itoa(firstOldIndex*block.Size), "--length", strconv.Itoa(oldCount*block.Size))
+				require.Zero(t, repair.AwaitExitCode(), "%s", &repair.ErrorOutput)
 				p.requireBlocks(0, 0)
 				p.requireUnverifiedBlocks()
 			})

@@ -51,6 +51,8 @@ func (h *blockHistory) runPairStep(action string) {
 		h.writeAndFlush(h.listWrittenColdBlocks()...)
 	case "read":
 		h.read()
+	case "resync":
+		h.awaitInSync()
 	case "verify":
 		h.awaitAttachment()
 		h.runVerify()

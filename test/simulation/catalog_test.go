@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -103,11 +104,12 @@ func TestSoleNodeThatLostCatalogAndVolumeMetadataServesOnlyWhenForced(t *testing
 	})
 }
 
-func TestVolumeThatOnlyOutdatedPeerHasReturnsAfterForcedPromotion(t *testing.T) {
+func TestVolumeThatOnlyOutdatedPeerHasIsKeptAfterForcedPromotion(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		backup := c.Hosts[c.primary].Disk.TakeSnapshot()
 		c.createVolume("added", 1<<20)
 		requireNoError(c.writeBlocks(c.primary, "added", 0, 1))
+		expected := bytes.Clone(c.Hosts[c.secondary].Disk.GetCurrentBlock(getImagePath("added"), 0))
 		c.stop(c.secondary)
 		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.secondary) })
 		c.awaitSoleServer(c.primary, 2*time.Second)
@@ -124,8 +126,8 @@ func TestVolumeThatOnlyOutdatedPeerHasReturnsAfterForcedPromotion(t *testing.T) 
 		c.requireProblems(c.secondary, "discard-local-writes")
 		c.discardLocalWrites(c.secondary)
 		c.awaitInSync()
-		c.requireIdentical("added", 0, 1)
-		c.requireOnDisk("the returned volume", c.primary, "added", 0, block.Size, false, anyWrite)
+		kept := c.Hosts[c.secondary].Disk.GetCurrentBlock(c.findKeptImage(c.secondary, "added"), 0)
+		require(!c.hasVolume(c.primary, "added") && bytes.Equal(expected, kept), "the only copy is not kept")
 	})
 }
 

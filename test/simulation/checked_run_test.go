@@ -27,6 +27,8 @@ type checkedRun struct {
 	namedVolumes []string
 	backups      [2][]backup
 	extraVolumes extraVolumes
+	// keptVolumes holds the volumes that the pair no longer has, because a promoted node had no whole copy.
+	keptVolumes []string
 }
 
 // startCheckedRun returns an in-sync pair under guest load. Each disk has a backup that lacks the last write of some cold blocks.
@@ -170,6 +172,10 @@ func (r *checkedRun) listReports() []divergence.Report {
 func (r *checkedRun) requireCorrectOutcome() {
 	r.recoverPair()
 	r.isStopped = true
+	if len(r.keptVolumes) > 0 {
+		r.requireRemainingVolumes()
+		return
+	}
 	r.waitUntil(recoveryTimeout, "idle", func() bool {
 		status := r.getStatus(r.record.Primary)
 		return r.isInSync() && status.Serving && status.PoolUsedBytes == 0

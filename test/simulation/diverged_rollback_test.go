@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/mirror/divergence"
 )
 
@@ -39,7 +40,7 @@ func (c *scenario) divergeAfterRollback(volume string, isFoundFirst bool) []byte
 }
 
 func (c *scenario) awaitDiverged(id block.NodeID) {
-	c.waitUntil(recoveryTimeout, "diverged", func() bool { return containsPhrase(c.getStatus(id).Problems, "discard-local-writes") })
+	c.awaitComparison(id)
 	c.RunFor(5 * time.Second)
 }
 
@@ -78,32 +79,32 @@ func TestDivergedNodeReportsWritesAfterRollback(t *testing.T) {
 	})
 }
 
-func TestVolumeThatReturnsAfterRollbackIsReported(t *testing.T) {
+// Only the lease has the checkpoint that exposes this backup, and the promotion replaces that lease.
+func TestDivergedNodeReportsWritesAfterUnnoticedRollback(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		c.excludeSecondary()
+		c.isIdle = true
+		c.RunFor(3 * time.Second)
+		backup := c.Hosts[c.primary].Disk.TakeSnapshot()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		requireNoError(c.executeOn(c.primary, coldVolume, &block.Request{Op: block.OpFlush}))
+		c.cutPower(c.primary)
+		c.restoreMetadataFiles(c.primary, backup)
+		c.promoteSecondary()
+		c.start(c.primary)
+		c.awaitComparison(c.primary)
+		c.requireListedBlocks(c.primary, coldVolume, rangeset.Range{Count: 1})
+	})
+}
+
+func TestVolumeThatOnlyRolledBackPeerHasIsKept(t *testing.T) {
 	runRollbackScenarios(t, func(c *scenario, isFoundFirst bool) {
 		c.excludeSecondary()
 		c.createVolume(returningName, 16*block.Size)
 		expected := c.divergeAfterRollback(returningName, isFoundFirst)
-		c.discardLocalWrites(c.primary)
-		c.awaitInSync()
-		require(c.hasReportedAcceptedLoss(), "the volume has returned without a report")
-		actual := c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(returningName), 0)
-		require(bytes.Equal(expected, actual), "the promoted node's zeros have replaced a flushed write")
-	})
-}
-
-// Once the resync has started, no connection records the rollback again, so the volume and its report must be stored by then.
-func TestInterruptedRejoinKeepsWritesAfterRollback(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.excludeSecondary()
-		c.createVolume(returningName, 16*block.Size)
-		expected := c.divergeAfterRollback(returningName, true)
-		c.discardLocalWrites(c.primary)
-		c.RunFor(time.Duration(c.Random.IntN(500)) * time.Millisecond)
-		c.cutPower(c.primary)
-		c.start(c.primary)
-		c.awaitInSync()
-		require(c.hasReportedAcceptedLoss(), "the volume has returned without a report")
-		actual := c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(returningName), 0)
-		require(bytes.Equal(expected, actual), "the promoted node's zeros have replaced a flushed write")
+		c.requireImagesOutlastRejoin()
+		actual := c.Hosts[c.primary].Disk.GetCurrentBlock(c.findKeptImage(c.primary, returningName), 0)
+		require(bytes.Equal(expected, actual), "the kept image lacks a flushed write")
 	})
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -135,6 +136,14 @@ func (c *creation) requireExpectedContent() {
 	require(c.isReadyOn(c.record.Primary), "the volume is not ready")
 }
 
+// requireKeptContent follows the rejoin of the former primary, which alone had the volume's content.
+func (c *creation) requireKeptContent() {
+	c.awaitInSync()
+	require(!c.hasVolume(c.secondary, c.spec.Name), "the promoted node lists the volume")
+	actual := readImage(c.Hosts[c.primary].Disk, cmp.Or(c.findKeptImage(c.primary, c.spec.Name), c.path))
+	require(slices.EqualFunc(c.expected, actual, bytes.Equal), "the only copy has changed")
+}
+
 func (c *creation) requireNoDamageReport() {
 	for _, report := range slices.Concat(c.reports, c.nodes[nodeA].pair.ListDivergences(), c.nodes[nodeB].pair.ListDivergences()) {
 		require(report.Volume != c.spec.Name || report.Cause == divergence.ForcedPromotion, "false report %+v", report)
@@ -151,7 +160,7 @@ func TestInterruptedCreationIsNoCopyAfterPromotion(t *testing.T) {
 		c.interruptCreation(step, c.isListedOnSecondary)
 		c.promoteSecondary()
 		c.startRejoin()
-		c.requireExpectedContent()
+		c.requireKeptContent()
 		c.requireNoDamageReport()
 	})
 }
@@ -164,12 +173,12 @@ func TestUnfinishedVolumeIsNoCopyAfterLossOfCatalog(t *testing.T) {
 		c.loseCatalog(c.secondary, backup)
 		c.promoteSecondary()
 		c.startRejoin()
-		c.requireExpectedContent()
+		c.requireKeptContent()
 	})
 }
 
-// The promotion discards the writes that only the peer has.
-func TestFinishedVolumeCountsAfterLossOfCatalog(t *testing.T) {
+// The promoted node's catalog lacks the volume, so each node keeps its image.
+func TestFinishedVolumeIsKeptAfterLossOfCatalog(t *testing.T) {
 	runAtEachStep(t, 1, func(c *creation, _ int) {
 		requireNoError(c.runCommand(c.primary, c.runCreate))
 		c.writeOnPrimary()
@@ -179,21 +188,8 @@ func TestFinishedVolumeCountsAfterLossOfCatalog(t *testing.T) {
 		c.removeCatalog(c.secondary)
 		c.promoteSecondary()
 		c.startRejoin()
-		c.expected = expected
-		c.requireExpectedContent()
-	})
-}
-
-func TestKillOfPromotedNodeAtEachStepOfReturn(t *testing.T) {
-	runAtEachStep(t, creationStepCount, func(c *creation, step int) {
-		c.excludeSecondary()
-		requireNoError(c.runCommand(c.primary, c.runCreate))
-		c.writeOnPrimary()
-		c.promoteSecondary()
-		c.killSecondaryAtStep(step, c.startRejoin, c.isListedOnSecondary)
-		c.start(c.secondary)
-		c.requireExpectedContent()
-		c.requireNoDamageReport()
+		c.requireKeptContent()
+		require(slices.EqualFunc(expected, readImage(c.Hosts[c.secondary].Disk, c.path), bytes.Equal), "the promoted node's image has changed")
 	})
 }
 
@@ -209,7 +205,7 @@ func TestKillAtEachStepOfMissedCreationBeforePromotion(t *testing.T) {
 		}
 		c.promoteSecondary()
 		c.startRejoin()
-		c.requireExpectedContent()
+		c.requireKeptContent()
 		c.requireNoDamageReport()
 	})
 }
@@ -242,7 +238,7 @@ func TestStaleCatalogDoesNotReopenFinishedImport(t *testing.T) {
 	})
 }
 
-func TestImportThatOnlyPeerHasFinishedReturns(t *testing.T) {
+func TestImportThatOnlyPeerHasFinishedIsKept(t *testing.T) {
 	for _, kind := range []string{"sparse", "thick"} {
 		t.Run(kind, func(t *testing.T) {
 			forEachSeed(t, scenarioSeedCount, func(s *simulation) {
@@ -258,8 +254,7 @@ func TestImportThatOnlyPeerHasFinishedReturns(t *testing.T) {
 				}
 				c.promoteSecondary()
 				c.startRejoin()
-				c.requireExpectedContent()
-				require(!slices.ContainsFunc(c.getStatus(c.secondary).Volumes, isImporting), "the volume is still importing")
+				c.requireKeptContent()
 			})
 		})
 	}
@@ -285,7 +280,7 @@ func TestKillAtEachStepOfRebuildBeforePromotion(t *testing.T) {
 		c.killSecondaryAtStep(step, func() {}, c.isListedOnSecondary)
 		c.promoteSecondary()
 		c.startRejoin()
-		c.requireExpectedContent()
+		c.requireKeptContent()
 		for _, report := range c.reports {
 			require(report.Cause != divergence.SizeMismatch && report.Cause != divergence.ChecksumMismatch, "false report %+v", report)
 		}

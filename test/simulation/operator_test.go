@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -54,9 +55,9 @@ func (r *checkedRun) recoverPair() {
 	}
 	if r.oracle.mayNeedOperator {
 		r.RunFor(world.DefaultConfig().LateCommitDelay.SpikeMax) // A checkpoint that reaches the witness late may still expose a restore.
-		// A promotion accepts only the volumes in the node's catalog, which may then gain one whose files it has lost too.
-		if id, volumeCount := r.forcePromotionUnlessInSync(); volumeCount >= 0 && !r.runUntilInSync(operatorDelay) && len(r.getStatus(id).Volumes) > volumeCount {
-			r.forcePromotionUnlessInSync()
+		r.forcePromotionUnlessInSync()
+		if len(r.keptVolumes) > 0 {
+			return
 		}
 	}
 	if len(r.oracle.nodes[nodeA].replacedImages)+len(r.oracle.nodes[nodeB].replacedImages) > 0 {
@@ -127,10 +128,9 @@ func (r *checkedRun) runUntilInSync(timeout time.Duration) bool {
 }
 
 // forcePromotionUnlessInSync promotes the node that holds more valid blocks, and lets its peer rejoin.
-// volumeCount is the size of that node's catalog at the promotion, or -1 without one.
-func (r *checkedRun) forcePromotionUnlessInSync() (id block.NodeID, volumeCount int) {
+func (r *checkedRun) forcePromotionUnlessInSync() {
 	if r.runUntilInSync(operatorDelay) {
-		return id, -1
+		return
 	}
 	r.isIdle = true
 	var validCounts [2]int
@@ -141,7 +141,7 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id block.NodeID, volumeCount 
 			}
 		}
 	}
-	id = r.record.Primary
+	id := r.record.Primary
 	if !r.record.Degraded && r.oracle.nodes[id].hasLostMetadata {
 		id = id.Peer() // It was never excluded, and has its metadata.
 	}
@@ -150,9 +150,40 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id block.NodeID, volumeCount 
 		id = id.Peer()
 	}
 	r.promote(id)
-	volumeCount = len(r.getStatus(id).Volumes)
+	r.keptVolumes = slices.DeleteFunc(slices.Clone(volumeNames), func(name string) bool { return r.nodes[id].attachments[name] != nil })
+	for _, name := range r.keptVolumes {
+		require(r.oracle.nodes[id].hasEverLostMetadata || r.oracle.nodes[id].hasLostMetadata, "node %s does not serve volume %s, although it has kept its metadata", id, name)
+	}
+	expected := r.readKeptBlocks(id.Peer())
 	r.rejoinDivergedNode(id.Peer())
-	return id, volumeCount
+	isInSync := r.runUntilInSync(operatorDelay)
+	if len(r.keptVolumes) > 0 {
+		require(isInSync, "the pair is not in sync without the volumes %v: %q", r.keptVolumes, r.getStatus(id).Problems)
+		for index, content := range r.readKeptBlocks(id.Peer()) {
+			require(bytes.Equal(content, expected[index]), "the rejoin has changed an image of %v, which node %s lacks", r.keptVolumes, id)
+		}
+	}
+}
+
+// readKeptBlocks returns the tracked blocks of the images of keptVolumes on id.
+func (r *checkedRun) readKeptBlocks(id block.NodeID) (contents [][]byte) {
+	for _, name := range r.keptVolumes {
+		path := cmp.Or(r.findKeptImage(id, name), r.getPath(id, name))
+		for _, b := range r.oracle.blocks[name] {
+			contents = append(contents, bytes.Clone(r.Hosts[id].Disk.GetCurrentBlock(path, b.index)))
+		}
+	}
+	return contents
+}
+
+// requireRemainingVolumes ends a run with keptVolumes. The guests check each read of the other volumes.
+func (r *checkedRun) requireRemainingVolumes() {
+	for b := range r.oracle.iterateBlocks() {
+		if !slices.Contains(r.keptVolumes, b.volume) {
+			err := r.executeOn(r.record.Primary, b.volume, &block.Request{Op: block.OpRead, Offset: b.index * block.Size, Length: block.Size})
+			require(err == nil || b.lostAt != 0 || r.oracle.awaitsBadSector(b), "block %d of %s is unreadable, although an intact copy was left", b.index, b.volume)
+		}
+	}
 }
 
 // promote stops the peer of the running node id, and runs `promote --force`.
@@ -172,7 +203,6 @@ func (r *checkedRun) preparePromotion(id block.NodeID) {
 
 func (r *checkedRun) runPromotion(id block.NodeID) {
 	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
-	r.oracle.noteUnfinishedCopies(id)
 }
 
 // rejoinDivergedNode starts id, and runs `rejoin --discard-local-writes` if its status asks for that.

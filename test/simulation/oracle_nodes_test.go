@@ -423,6 +423,9 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 	o.recordPromotion(id)
 	for b := range o.iterateBlocks() {
 		b.served = nil
+		if b.copies[id].damage != nil {
+			b.markLost(o.g.Now()) // The peer is no source.
+		}
 		// Without the write's record, an older copy of the peer matches the required checksum, and so is good.
 		mayBeOverwritten := !bytes.Equal(b.copies[id.Peer()].content, b.newest) && b.hasOpenWrite(id, func(_ *write, state writeState) bool { return state.mayBeUnlisted })
 		if o.holdsNewest(id, b) && !mayBeOverwritten && !b.mayReplayOverPeerWrite(id) && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {

@@ -87,7 +87,7 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
 			continue // Without its metadata, the node cannot name the blocks.
 		}
-		if o.isReturnOfOutdatedVolume(report) || o.isLossOfExtraVolume(report) {
+		if o.isLossOfExtraVolume(report) {
 			continue
 		}
 		if report.Coarse {

@@ -6,7 +6,6 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/control/membership"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/mirror/divergence"
 )
@@ -32,9 +31,7 @@ func (c *scenario) requireRefusalWithoutRecord(failWitness func()) {
 // requireRecoveryByPromotion promotes the former secondary, which has a record by now, and lets its stopped peer rejoin. No flushed write may be lost.
 func (c *scenario) requireRecoveryByPromotion() {
 	requireNoError(c.runCommand(c.secondary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
-	c.start(c.primary)
-	c.waitUntil(5*time.Second, "diverged", func() bool { return c.getStatus(c.primary).Replica == membership.Diverged })
-	c.discardLocalWrites(c.primary)
+	c.startRejoin()
 	c.requireRecovery(divergence.ForcedPromotion, divergence.Unverified)
 }
 

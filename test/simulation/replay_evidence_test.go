@@ -63,6 +63,7 @@ func TestSupersededPayloadLeavesLaterDiscard(t *testing.T) {
 				c.RunFor(time.Second)
 				c.crashAndRestart(c.primary)
 				c.RunFor(time.Second)
+				c.Witness.SetDown(false)
 				c.forcePromotion(c.primary)
 				c.requireFirstBlock(make([]byte, block.Size))
 				// The run directory still has the record of the discard, so that replay skips the payload.
@@ -138,7 +139,7 @@ func TestPayloadOfBlockThatIsUnreadableAtPromotionIsReplayedLater(t *testing.T) 
 	}
 }
 
-func TestRejoinReplaysTornWriteBackOfReturningVolume(t *testing.T) {
+func TestRejoinReplaysTornWriteBackOfKeptImage(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.enablePayloads()
 		c.excludeSecondary()
@@ -151,7 +152,8 @@ func TestRejoinReplaysTornWriteBackOfReturningVolume(t *testing.T) {
 		c.forcePromotion(c.secondary)
 		c.startRejoin()
 		c.awaitInSync()
-		c.requireFirstBlock(content)
+		kept := c.Hosts[c.primary].Disk.GetDurableBlock(c.findKeptImage(c.primary, coldVolume), 0)
+		require(bytes.Equal(content, kept), "the kept image lacks the logged write")
 	})
 }
 

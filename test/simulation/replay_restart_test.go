@@ -10,7 +10,7 @@ import (
 
 // The first process stores the defect that the lost state files cause, and ends before the witness confirms the group log.
 func TestTornWriteBackIsReplayedAfterRestartWithoutWitness(t *testing.T) {
-	for name, isConfirmed := range map[string]bool{"the witness returns": true, "promotion without the witness": false} {
+	for name, isConfirmed := range map[string]bool{"the witness returns": true, "promotion at an empty witness": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
 				content := c.degradeAndWriteUnflushed()
@@ -23,7 +23,10 @@ func TestTornWriteBackIsReplayedAfterRestartWithoutWitness(t *testing.T) {
 					c.RunFor(time.Second)
 					c.cutPower(c.primary)
 				}
-				c.Witness.SetDown(!isConfirmed)
+				if !isConfirmed {
+					c.Witness.Wipe()
+				}
+				c.Witness.SetDown(false)
 				c.start(c.primary)
 				c.RunFor(time.Second)
 				c.forcePromotion(c.primary)

@@ -5,9 +5,6 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/task"
-	"twindisk/internal/control/admin"
-	"twindisk/internal/control/pair"
 	"twindisk/test/simulation/world"
 )
 
@@ -102,18 +99,21 @@ func TestPrimaryThatCrashesAtEachStartIsReplaced(t *testing.T) {
 	})
 }
 
-func TestForcedPromotionCompletesHeldRequests(t *testing.T) {
+func TestForcedPromotionFailsHeldRequests(t *testing.T) {
 	runWithHosts(t, func(c *scenario, primaryHost *suspendingHost) {
 		c.stopWitness()
 		c.crash(c.secondary)
 		c.RunFor(20 * time.Second)
 		require(primaryHost.isSuspended, "the guests run without quorum")
 		c.isIdle = true
-		c.cutPower(c.secondary)            // The witness still lists it, so the checks would otherwise expect the held writes there.
-		c.lostCacheAt[c.secondary] = never // That includes the writes that still await their admission.
-		answerCount := c.answerCount
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
+		c.cutPower(c.secondary)
+		c.Witness.Wipe()
+		c.Witness.SetDown(false)
+		answerCount, attached := c.answerCount, c.nodes[c.primary].attachments[volumeNames[0]]
+		requireNoError(c.runForcePromote(c.primary))
 		c.RunFor(time.Second)
-		require(c.errorCount == 0 && c.answerCount > answerCount, "%d requests failed, and %d succeeded", c.errorCount, c.answerCount-answerCount)
+		require(attached.isClosed, "a VM from before the promotion is still attached")
+		require(c.errorCount > 0 && c.answerCount == answerCount, "%d requests failed, and %d succeeded", c.errorCount, c.answerCount-answerCount)
+		c.awaitSoleServer(c.primary, time.Second)
 	})
 }

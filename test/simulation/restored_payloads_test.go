@@ -73,6 +73,7 @@ func TestOldPayloadLeavesLaterWriteAfterDetectableRollback(t *testing.T) {
 					c.start(c.primary)
 					requireLaterWrite("the start")
 					c.crash(c.secondary)
+					c.Witness.SetDown(false)
 					c.forcePromotion(c.primary)
 					requireLaterWrite("a forced promotion")
 					c.crashAndRestart(c.primary)

@@ -123,7 +123,7 @@ func (c *scenario) requireDivergedUntilDiscard(id block.NodeID, otherCauses ...d
 	c.start(id)
 	c.RunFor(10 * time.Second)
 	c.requireReport(divergence.ForcedPromotion)
-	c.requireProblems(id, "verify report", "rejoin --discard-local-writes")
+	c.requireProblems(id, "`twindisk rejoin` lists", "rejoin --discard-local-writes")
 	require(!c.getStatus(id).Serving && c.getStatus(id.Peer()).Serving, "node %s is not the only one that serves", id.Peer())
 	require(string(own) == string(c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)), "node %s lost its writes without a command", id)
 	c.discardLocalWrites(id)
@@ -163,6 +163,7 @@ func TestDivergedNodeReportsAfterCrash(t *testing.T) {
 		c.RunFor(time.Second)
 		c.forcePromotion(c.secondary)
 		c.awaitSoleRole(c.secondary, 2*time.Second)
+		requireNoError(c.writeBlocks(c.secondary, volumeNames[0], 0, 1))
 		c.start(c.primary)
 		require(c.RunUntil(time.Second, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, "discard-local-writes") }), "the node is not diverged")
 		c.RunFor(time.Duration(c.Random.Int64N(int64(5 * time.Millisecond))))
@@ -186,65 +187,6 @@ func TestForcedOldDiskKeepsServing(t *testing.T) {
 		c.forcePromotion(forced)
 		c.awaitSoleRole(forced, 2*time.Second)
 		c.requireDivergedUntilDiscard(forced.Peer(), unlistedWriteCauses...)
-	})
-}
-
-// forceBothPromotions leaves the partitioned nodes with different writes.
-func (c *scenario) forceBothPromotions() {
-	c.stopWitness()
-	c.Network.Cut()
-	c.RunFor(17 * time.Second) // The held requests fail.
-	c.isIdle = true
-	for _, id := range []block.NodeID{nodeA, nodeB} {
-		c.hasBadDisk[id] = true // No disk is expected to hold the other side's writes.
-	}
-	for _, id := range []block.NodeID{nodeA, nodeB} {
-		c.forcePromotion(id)
-		c.RunFor(time.Second)
-		requireNoError(c.writeBlocks(id, volumeNames[0], 0, 1))
-	}
-	c.acceptLoss()
-}
-
-// requireOperatorChoice checks that neither node serves, and then keeps a random one.
-func (c *scenario) requireOperatorChoice() {
-	for _, id := range bothNodes {
-		c.requireRefusal(id, "only you can choose", "promote --force")
-	}
-	kept := drawElement(c.simulation, bothNodes)
-	c.stopAndWait(kept.Peer())
-	c.forcePromotion(kept)
-	c.requireDivergedUntilDiscard(kept.Peer())
-}
-
-// The second promotion was made beside the first, so both nodes have writes that the operator has asked for.
-func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.forceBothPromotions()
-		c.heal(nodeA)
-		c.RunFor(5 * time.Second)
-		c.requireOperatorChoice()
-	})
-}
-
-func TestTwoForcedPromotionsAreResolvedWithoutWitness(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.forceBothPromotions()
-		c.Network.Heal()
-		c.RunFor(5 * time.Second)
-		c.requireOperatorChoice()
-	})
-}
-
-func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.forceBothPromotions()
-		for _, id := range []block.NodeID{nodeA, nodeB} {
-			c.crash(id)
-			c.start(id)
-		}
-		c.heal(nodeA)
-		c.requireOperatorChoice()
 	})
 }
 

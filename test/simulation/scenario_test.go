@@ -148,6 +148,11 @@ func (s *simulation) repair(spec admin.RepairSpec) {
 	}))
 }
 
+// discardLocalWrites is `rejoin --discard-local-writes`, which first waits for the comparison.
 func (c *scenario) discardLocalWrites(id block.NodeID) {
+	c.RunUntil(3*time.Second, func() bool {
+		comparison := c.getStatus(id).Rejoin
+		return comparison == nil || comparison.State == admin.Compared
+	})
 	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) }))
 }

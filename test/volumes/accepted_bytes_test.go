@@ -37,6 +37,8 @@ func TestBytesOfAcceptedImageWithoutMetadataAreKeptAndReported(t *testing.T) {
 			p.WaitUntil("node a is promoted", func() bool { return p.StartCommand(nodeA, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 			p.RunCommand(nodeB, 0, "volume", "accept-image", path)
 			p.StartNodes(nodeB)
+			awaitProblem(p.Pair, nodeB, "discard-local-writes")
+			p.RunCommand(nodeB, 0, "rejoin", "--discard-local-writes", "--yes")
 			if isInterrupted {
 				p.WaitUntil("node b has the volume", func() bool { return len(p.GetStatus(nodeB).Volumes) == 1 })
 				p.RestartNodes(syscall.SIGKILL, nodeB)

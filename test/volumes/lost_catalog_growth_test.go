@@ -16,8 +16,9 @@ func TestLostCatalogKeepsGrowthThatPeerMissed(t *testing.T) {
 	t.Parallel()
 	p, data := pairtest.Start(t, 0, 0), pairtest.GenerateData(1, 2*imageSize)
 	p.RunCommand(nodeA, 0, "volume", "create", "sparse", "--size", fmt.Sprint(imageSize), "--sparse")
-	p.RunCommand(nodeA, 0, "volume", "create", "named", "--size", fmt.Sprint(imageSize), "--path-a", createFile(t, nil))
-	p.RunCommand(nodeA, 0, "volume", "adopt", "adopted", "--path-a", createFile(t, data[:imageSize]))
+	paths := map[string]string{"sparse": p.GetPath(nodeA, "volumes/sparse.img"), "named": createFile(t, nil), "adopted": createFile(t, data[:imageSize])}
+	p.RunCommand(nodeA, 0, "volume", "create", "named", "--size", fmt.Sprint(imageSize), "--path-a", paths["named"])
+	p.RunCommand(nodeA, 0, "volume", "adopt", "adopted", "--path-a", paths["adopted"])
 	names := []string{"sparse", "named", "adopted"}
 	for _, name := range names {
 		p.WriteVolume(nodeA, name, 0, data[:imageSize])
@@ -35,6 +36,9 @@ func TestLostCatalogKeepsGrowthThatPeerMissed(t *testing.T) {
 	p.StartNodes(nodeA)
 	awaitProblem(p, nodeA, "the volume catalog is unusable")
 	p.WaitUntil("the promotion succeeds", func() bool { return p.StartCommand(nodeA, "promote", "--force", "--yes").AwaitExitCode() == 0 })
+	for _, name := range names {
+		p.RunCommand(nodeA, 0, "volume", "adopt", name, "--path-a", paths[name])
+	}
 	p.StartNodes(nodeB)
 	awaitProblem(p, nodeB, "discard-local-writes")
 	p.RunCommand(nodeB, 0, "rejoin", "--discard-local-writes", "--yes")

@@ -40,7 +40,7 @@ func TestVolumesMayShareUnusedBytesButNotGrowIntoOverlap(t *testing.T) {
 	p.AwaitInSync()
 }
 
-func TestDeletionDiscardsReturningVolumeThatOverlaps(t *testing.T) {
+func TestRejoinCreatesNoVolumeThatOverlapsLiveOne(t *testing.T) {
 	t.Parallel()
 	path := createFile(t, make([]byte, 2*imageSize))
 	devices := [2]string{attachRange(t, path, 0), attachRange(t, path, imageSize/2)}
@@ -48,19 +48,17 @@ func TestDeletionDiscardsReturningVolumeThatOverlaps(t *testing.T) {
 	p.StopNodes(syscall.SIGTERM, nodeB)
 	p.AwaitDegraded(nodeA)
 	p.RunCommand(nodeA, 0, "volume", "create", "returning", "--size", fmt.Sprint(imageSize), "--path-b", devices[0])
+	p.WriteVolume(nodeA, "returning", 0, pairtest.GenerateData(2, imageSize))
 	p.StopNodes(syscall.SIGTERM, nodeA)
 	p.StartNodes(nodeB)
 	p.WaitUntil("the promotion succeeds", func() bool { return p.StartCommand(nodeB, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 	p.AwaitDegraded(nodeB)
-	awaitWrittenPromotion(p, nodeB)
 	p.RunCommand(nodeB, 0, "volume", "create", "live", "--size", fmt.Sprint(imageSize), "--path-b", devices[1])
 	data := pairtest.GenerateData(1, imageSize)
 	p.WriteVolume(nodeB, "live", 0, data)
 	p.StartNodes(nodeA)
 	awaitProblem(p, nodeA, "discard-local-writes")
 	p.RunCommand(nodeA, 0, "rejoin", "--discard-local-writes", "--yes")
-	awaitProblem(p, nodeB, "in use by volume live")
-	p.WaitUntil("the deletion succeeds", func() bool { return p.StartCommand(nodeB, "volume", "delete", "returning").AwaitExitCode() == 0 })
 	p.AwaitInSync()
 	p.RequireContent(nodeB, "live", 0, data)
 }

@@ -35,7 +35,6 @@ func rejoinWithSecondDevice(t *testing.T, data []byte, secondName string, offset
 	p.StartNodes(nodeB)
 	p.WaitUntil("the promotion succeeds", func() bool { return p.StartCommand(nodeB, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 	p.AwaitDegraded(nodeB)
-	awaitWrittenPromotion(p, nodeB)
 	p.RunCommand(nodeB, 0, "volume", "create", secondName, "--size", fmt.Sprint(imageSize), "--path-a", devices[1])
 	p.StartNodes(nodeA)
 	awaitProblem(p, nodeA, "discard-local-writes")
@@ -53,14 +52,14 @@ func TestRejoinWaitsForAcceptanceOfDeviceThatOverlapsKeptImage(t *testing.T) {
 	p.AwaitInSync()
 }
 
-func TestRejoinWaitsForDeletionOfVolumeThatOverlapsReturningOne(t *testing.T) {
+func TestRejoinWaitsForDeletionOfVolumeThatOverlapsKeptImage(t *testing.T) {
 	t.Parallel()
 	data := pairtest.GenerateData(1, imageSize)
-	p, _ := rejoinWithSecondDevice(t, data, "second", imageSize/2)
-	awaitProblem(p, nodeA, "in use by volume vm")
+	p, devices := rejoinWithSecondDevice(t, data, "second", imageSize/2)
+	awaitProblem(p, nodeA, "only copy of the superseded volume vm")
 	p.WaitUntil("the deletion succeeds", func() bool { return p.StartCommand(nodeB, "volume", "delete", "second").AwaitExitCode() == 0 })
 	p.AwaitInSync()
-	p.RequireContent(nodeB, "vm", 0, data)
+	requireImage(t, p, devices[0], data)
 }
 
 func TestRejoinUsesDeviceThatIsAdjacentToKeptImage(t *testing.T) {

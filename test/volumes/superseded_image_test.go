@@ -22,7 +22,6 @@ func TestRejoinKeepsImageBehindAnotherPath(t *testing.T) {
 	p.StopNodes(syscall.SIGKILL, nodeA)
 	p.StartNodes(nodeB)
 	p.WaitUntil("the promotion succeeds", func() bool { return p.StartCommand(nodeB, "promote", "--force", "--yes").AwaitExitCode() == 0 })
-	awaitWrittenPromotion(p, nodeB)
 	p.RunCommand(nodeB, 0, "volume", "create", "vm", "--size", fmt.Sprint(imageSize), "--path-a", path+".alias")
 	p.StartNodes(nodeA)
 	awaitProblem(p, nodeA, "discard-local-writes")

@@ -30,6 +30,25 @@ const (
 	NoQuorum  State = "no-quorum"
 )
 
+// ComparisonState is the stage of a diverged node's comparison with the primary.
+type ComparisonState string
+
+// The values of ComparisonState.
+const (
+	AwaitingPrimary ComparisonState = "awaiting-primary"
+	Comparing       ComparisonState = "comparing"
+	// Compared means that the reports with the cause forced-promotion cover all that a rejoin would discard.
+	Compared ComparisonState = "compared"
+)
+
+// RejoinStatus is the progress of the comparison of a diverged node's images with the primary's.
+type RejoinStatus struct {
+	State          ComparisonState `json:"state"`
+	DoneBytes      int64           `json:"done_bytes"`
+	TotalBytes     int64           `json:"total_bytes"`
+	DifferingBytes int64           `json:"differing_bytes"`
+}
+
 // Status is a node's view of itself and its pair.
 type Status struct {
 	Pair  string       `json:"pair"`
@@ -42,8 +61,6 @@ type Status struct {
 	// ListenAddress and PeerAddress are the node's settings.
 	ListenAddress string `json:"listen_address"`
 	PeerAddress   string `json:"peer_address"`
-	// RefusedVolumes names the volumes that only the peer has, and that this node could not create.
-	RefusedVolumes []string `json:"refused_volumes,omitempty"`
 	// Version is that of the running daemon.
 	Version string `json:"version"`
 	// Serving reports that this node accepts guest requests now.
@@ -68,6 +85,8 @@ type Status struct {
 	DirtyBytes int64        `json:"dirty_bytes"`
 	Resync     ResyncStatus `json:"resync"`
 	Verify     VerifyStatus `json:"verify"`
+	// Rejoin is nil unless Replica is diverged.
+	Rejoin *RejoinStatus `json:"rejoin,omitempty"`
 	// Unchecked has an element for each of this node and a connected peer that has unchecked images.
 	Unchecked []UncheckedImages `json:"unchecked"`
 	// DeferredVolumeCount counts the volumes with marked regions or unreadable blocks that await a comparison in the background.

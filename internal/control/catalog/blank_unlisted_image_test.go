@@ -1,14 +1,13 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 // Only a replaced disk of node b has the volume, and node a has a file without metadata at its path.
-func TestOnlyBlankFileCountsAsAbsentImage(t *testing.T) {
+func TestVolumeOfReplacedDiskTouchesNoFileOfPrimary(t *testing.T) {
 	for _, text := range []string{"", "backup"} {
 		f := newFixture(t, 1)
 		f.a.createWithData("shared")
@@ -19,15 +18,9 @@ func TestOnlyBlankFileCountsAsAbsentImage(t *testing.T) {
 		})
 		f.a.isPromoted = false
 		f.a.writeImage("extra", text)
-		err := errors.Join(f.b.start(false), f.merge(onlyAListed))
+		f.rejoinB()
 		f.a.requireData("shared")
 		f.a.requireImage("extra", text)
-		if text == "" {
-			require.NoError(t, err)
-			require.Equal(t, "extra", f.b.readText(keptPath))
-		} else {
-			require.Error(t, err)
-			f.b.requireData("shared", "extra")
-		}
+		require.Equal(t, "extra", f.b.readText(keptPath))
 	}
 }

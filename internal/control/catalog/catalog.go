@@ -3,12 +3,12 @@
 //	load.go       read the stored catalog, and open its volumes
 //	change.go     the operator's commands, on the primary
 //	protocol.go   the calls to the secondary, and the merge at each connection
-//	merge.go      the rules of that merge, as a pure function
+//	merge.go      select the catalog that wins that merge, as a pure function
+//	rejoin.go     find the images that a rejoin would overwrite or set aside
 //	converge.go   create and resize local volumes
-//	unlisted_files.go tell a copy of a volume from the files of an unfinished creation
+//	unfinished.go tell a copy of a volume from the files of an unfinished creation
 //	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
 //	deletion.go   delete local volumes
-//	unlisted_deletion.go find the files of a deleted volume whose creation was interrupted
 //	image.go      find each image by its identity
 //	ownership.go  refuse a foreign image
 //	overlap.go    refuse an image that shares bytes with another
@@ -27,7 +27,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"twindisk/internal/base/block"
@@ -66,6 +65,8 @@ type Volume interface {
 	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
 	IsOffline() bool
+	// IsIncomplete reports that the node has not finished its first copy of the volume.
+	IsIncomplete() bool
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.
@@ -96,12 +97,6 @@ type Owner interface {
 	GetTerm() uint64
 	// GetRecord returns the node's membership record. holdsLease means that the witness has confirmed it, and that it lists only this node.
 	GetRecord() (record membership.Record, holdsLease bool)
-	// IsPromoted reports that the node was promoted by force, and that its peer has not finished its rejoin.
-	IsPromoted() bool
-	// HasUnexaminedImages is membership.State.HasUnexaminedImages.
-	HasUnexaminedImages() bool
-	// RequireRejoin reports that such a node has found data of a volume. It then waits for an operator.
-	RequireRejoin()
 	// GetConnection returns the connection to the peer, or nil.
 	GetConnection() *peer.Connection
 	// FinishChange follows a command's change on this node and on a connected peer.
@@ -142,7 +137,7 @@ type Catalog struct {
 	// distrust is why file may lack changes that this node had stored. It keeps the stored file unchanged.
 	distrust error
 	volumes  map[uint64]Volume
-	// abandoned holds the volumes that were created and closed again, which the stored file may list, and the returning ones that were refused.
+	// abandoned holds the volumes that were created and closed again, which the stored file may list.
 	abandoned map[uint64]Entry
 	// hasMissingImage means that distrust is the result of AwaitPeer.
 	hasMissingImage bool
@@ -150,8 +145,6 @@ type Catalog struct {
 	isSoleReplica bool
 	// peerCurrentIDs is applyRequest.CurrentIDs while that request is applied.
 	peerCurrentIDs []uint64
-	// returningSpaceErrors is the result of checkReturningVolumes for the latest merge.
-	returningSpaceErrors map[uint64]error
 	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
 	mergeErr error
 	reads    []*imageRead
@@ -196,17 +189,6 @@ func (c *Catalog) ListDeletedIDs() (ids []uint64) {
 		ids = append(ids, tombstone.ID)
 	}
 	return ids
-}
-
-// ListRefusedNames returns the sorted names of the peer's volumes that this node could not create. Delete accepts them.
-func (c *Catalog) ListRefusedNames() (names []string) {
-	for _, entry := range c.abandoned {
-		if entry.ReadySize > 0 {
-			names = append(names, entry.Name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }
 
 // IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither

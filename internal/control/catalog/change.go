@@ -54,7 +54,9 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 
 // mayBeFinishedOnPeer reports an unfinished creation that may precede this node's forced promotion.
 func (c *Catalog) mayBeFinishedOnPeer(entry Entry) bool {
-	return c.Owner.IsPromoted() && entry.ReadySize == 0 && entry.Provisioning != admin.Adopted && entry.CreationTerm < c.Owner.GetTerm()
+	record, _ := c.Owner.GetRecord()
+	isUnfinished := entry.ReadySize == 0 && entry.Provisioning != admin.Adopted
+	return record.IsForced && isUnfinished && entry.CreationTerm < record.ForcedTerm
 }
 
 // checkMayFinish refuses to finish a volume with the ID under which the peer may hold guests' data, because the rejoin would overwrite that.
@@ -63,7 +65,7 @@ func (c *Catalog) checkMayFinish(entry Entry) error {
 		return nil
 	}
 	return fmt.Errorf("volume %s is unfinished on this promoted node, and node %s may have its data: "+
-		"let that node rejoin, or repeat `twindisk volume create` for an empty volume", entry.Name, c.Self.Peer())
+		"import its image, or repeat `twindisk volume create` for an empty volume", entry.Name, c.Self.Peer())
 }
 
 // planVolume checks spec, and measures the image of an adoption.
@@ -252,10 +254,9 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
 	entry, found := c.file.FindByID(id)
-	if refused := c.abandoned[id]; !found && refused.ReadySize > 0 {
-		entry, generation = refused, c.file.With(refused).GetNextGeneration(c.Owner.GetTerm())
-	}
-	tombstone := metadata.Tombstone{ID: id, Generation: generation, IsUnfinished: found && (entry.IsUnfinishedOn(c.Self) || entry.IsImporting)}
+	isIncomplete := c.volumes[id] != nil && c.volumes[id].IsIncomplete()
+	tombstone := metadata.Tombstone{ID: id, Generation: generation}
+	tombstone.IsUnfinished = found && (entry.IsUnfinishedOn(c.Self) || entry.IsImporting || isIncomplete)
 	if entry.ReadySize > 0 && !entry.IsImporting {
 		tombstone.NameDigest = metadata.DigestName(entry.Name)
 	}

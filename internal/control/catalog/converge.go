@@ -76,18 +76,10 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 			addErr = errors.Join(addErr, err)
 			if err == nil {
 				s.next, s.added = s.recordVolume(s.next, v), append(s.added, v)
-			} else if s.isSoleReplica && entry.ReadySize > 0 && !s.HasVolume(entry.ID) {
-				s.abandoned[entry.ID] = entry
 			}
 			continue
 		}
 		needsCopy := s.isFinishedOnPeer(entry) && s.isSupersededBy(previous, entry)
-		if needsCopy {
-			if err := errors.Join(s.checkReturningSpace(entry), s.checkSupersededImport(t, volume, previous)); err != nil {
-				addErr = errors.Join(addErr, err)
-				continue
-			}
-		}
 		if entry.Size != previous.Size {
 			if err := s.checkGrowth(t, volume, previous, entry.Size); err != nil {
 				return errors.Join(addErr, err)
@@ -165,9 +157,6 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 		if isUnused, err := c.hasUnusedMetadata(t, entry, image); err != nil {
 			return nil, err
 		} else if !isUnused {
-			if err := c.checkRejoin(entry, image); err != nil {
-				return nil, err
-			}
 			return c.reopenVolume(t, entry, image)
 		}
 	}
@@ -188,18 +177,6 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	check, err := c.checkImageForCreation(t, entry, image)
 	if err != nil {
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
-	}
-	if err := c.checkReturningSpace(entry); err != nil {
-		return nil, err
-	}
-	// Even the image of a new volume may hold one that only the lost catalog has listed.
-	if c.Owner.HasUnexaminedImages() && !check.isBlank && !check.isAccepted {
-		isBlank, err := c.isBlank(t, image.Path)
-		if check.isBlank = isBlank && err == nil; !check.isBlank {
-			if err := c.checkRejoin(entry, image); err != nil {
-				return nil, err
-			}
-		}
 	}
 	if entry.ReadySize > 0 && c.mayHoldOwnWrites(entry, check) {
 		isBlank, err := c.isBlank(t, image.Path)
@@ -239,15 +216,6 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	return v, err
 }
 
-// checkRejoin refuses an image that may hold writes which the forcibly promoted peer lacks, until an operator has discarded them.
-func (c *Catalog) checkRejoin(entry Entry, image Image) error {
-	if !c.Owner.HasUnexaminedImages() {
-		return nil
-	}
-	c.Owner.RequireRejoin()
-	return fmt.Errorf("volume %s: %s on node %s may hold writes that the primary lacks: save it, then run `twindisk rejoin --discard-local-writes`", entry.Name, image.Path, c.Self)
-}
-
 // mayHoldOwnWrites reports that guests may have written to the image of entry, which has no metadata, unless it is blank.
 func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
 	_, isListed := c.file.FindByID(entry.ID)
@@ -256,11 +224,8 @@ func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
 		return false
 	case !isListed && check.recordedIdentity == "" && slices.Contains(c.peerCurrentIDs, entry.ID):
 		return false // This node has never opened the image, which the creating command has named.
-	case !c.Owner.IsPromoted():
-		return !check.isAccepted // Even if no catalog has its identity, since both may be restored ones.
 	}
-	// Any other volume returns from the peer, and no further promotion accepts this image in its place.
-	return isListed || !check.isAccepted && check.recordedIdentity != ""
+	return !check.isAccepted // Even if no catalog has its identity, since both may be restored ones.
 }
 
 func (k imageCheck) omitAcceptance() imageCheck {

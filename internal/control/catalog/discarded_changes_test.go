@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/control/membership"
 	"twindisk/internal/storage/metadata"
 )
 
@@ -35,7 +36,7 @@ func TestDiscardedChangeDoesNotUndoDeletion(t *testing.T) {
 	}
 }
 
-func TestLaterEntryOutlastsTombstoneThatDeletedNoContent(t *testing.T) {
+func TestImageOutlastsTombstoneThatDeletedNoContent(t *testing.T) {
 	entry := Entry{ID: 1, VolumeSpec: newSpec("vm"), ReadySize: volumeSize, Generation: metadata.Generation{Term: 3}}
 	for name, tombstone := range map[string]metadata.Tombstone{
 		"dropped by a merge": {},
@@ -44,11 +45,13 @@ func TestLaterEntryOutlastsTombstoneThatDeletedNoContent(t *testing.T) {
 	} {
 		tombstone.ID, tombstone.Generation = entry.ID, metadata.Generation{Term: 2}
 		merged, err := mergeCatalogs([2]replica{
-			{Catalog: metadata.Catalog{}.WithTombstone(tombstone), IsTrusted: true, isListed: true, isPromoted: true},
+			{Catalog: metadata.Catalog{}.WithTombstone(tombstone), IsTrusted: true, isListed: true},
 			{Catalog: metadata.Catalog{}.With(entry), IsTrusted: true},
-		}, 4)
+		}, membership.Record{Term: 4, IsForced: true})
 		require.NoError(t, err)
-		require.Len(t, merged.Volumes, 1, name)
+		require.Empty(t, merged.Volumes, name)
+		require.True(t, merged.Tombstones[0].KeepsImage, name)
+		require.Positive(t, merged.Tombstones[0].Generation.Compare(entry.Generation), name)
 	}
 }
 

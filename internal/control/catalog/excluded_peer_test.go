@@ -7,25 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/task"
-	"twindisk/internal/control/admin"
 )
-
-func TestRefusedReturningVolumeCanBeDeleted(t *testing.T) {
-	f := newFixture(t, 1)
-	f.promoteA(func() {
-		require.NoError(t, f.b.create(admin.VolumeSpec{Name: "vm", Size: volumeSize, Provisioning: admin.Thick}))
-	})
-	f.a.disk.Faults.IsFull = true
-	require.NoError(t, f.b.start(false))
-	require.ErrorContains(t, f.merge(onlyAListed), "`twindisk volume delete vm`")
-	require.Equal(t, []string{"vm"}, f.a.catalog.ListRefusedNames())
-	f.a.disk.Faults.IsFull = false
-	f.b.stop()
-	require.NoError(t, f.a.delete("vm"))
-	f.rejoinB()
-	f.a.requireData()
-	f.b.requireData()
-}
 
 func TestPrimaryReleasesLockWhileExcludedPeerOpensImages(t *testing.T) {
 	f := newFixture(t, 1)

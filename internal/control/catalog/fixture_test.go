@@ -228,9 +228,6 @@ func getStatePath(id uint64) string { return fmt.Sprintf("/metadata/volumes/%x.s
 
 func (n *node) ListMetadataPaths(id uint64) []string { return []string{getStatePath(id)} }
 func (n *node) GetTerm() uint64                      { return n.term }
-func (n *node) IsPromoted() bool                     { return n.isPromoted }
-func (n *node) HasUnexaminedImages() bool            { return false }
-func (n *node) RequireRejoin()                       {}
 func (n *node) GetConnection() *peer.Connection      { return n.Connection() }
 func (n *node) FinishChange(t *task.Task) error      { return n.StoreSuperblock(t) }
 func (n *node) CheckVolumeHealth(*task.Task)         {}
@@ -262,14 +259,15 @@ func (n *node) OpenFiles(t *task.Task, entry Entry, image Image) (Volume, int64,
 
 // fakeVolume keeps a copy of its image's first block as its metadata.
 type fakeVolume struct {
-	node       *node
-	entry      Entry
-	image      Image
-	file       store.File
-	size       int64
-	isOutdated bool
-	content    replicas.Content
-	stage      logstate.Stage
+	node         *node
+	entry        Entry
+	image        Image
+	file         store.File
+	size         int64
+	isOutdated   bool
+	isIncomplete bool
+	content      replicas.Content
+	stage        logstate.Stage
 }
 
 func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content replicas.Content) error {
@@ -303,6 +301,8 @@ func (v *fakeVolume) IsNeverCopied(*task.Task) bool { return false }
 func (v *fakeVolume) GetStage(*task.Task) logstate.Stage { return v.stage }
 
 func (v *fakeVolume) IsOffline() bool { return false }
+
+func (v *fakeVolume) IsIncomplete() bool { return v.isIncomplete }
 
 func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
 	err := metadata.RunOp(t, v.file, &store.Op{Kind: store.Extend, Length: size})
@@ -342,4 +342,14 @@ func (v *fakeVolume) CloseReplica(*task.Task) error {
 	return v.file.Close()
 }
 
-func (n *node) GetRecord() (record membership.Record, holdsLease bool) { return n.record, n.holdsLease }
+func (n *node) GetRecord() (record membership.Record, holdsLease bool) {
+	record = n.record
+	record.Term, record.IsForced = n.term, n.isPromoted
+	return record, n.holdsLease
+}
+
+// requireKeptImage requires that the image of the former volume with entry is set aside, and holds its name.
+func (n *node) requireKeptImage(entry Entry) {
+	n.Helper()
+	require.Equal(n, entry.Name, n.readText(fmt.Sprintf("%s.%016x.kept", getImagePath(entry.Name), entry.ID)))
+}

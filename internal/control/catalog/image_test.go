@@ -144,7 +144,9 @@ func TestPromotedNodeKeepsImageWithoutMetadata(t *testing.T) {
 	f.a.loseMetadata()
 	f.a.isPromoted = true
 	require.NoError(t, f.a.start(true))
-	require.ErrorContains(t, f.merge(onlyAListed), "may be the only current copy")
+	entry := f.b.volumes["one"].entry
+	require.NoError(t, f.merge(onlyAListed))
+	f.b.requireKeptImage(entry)
 	require.Equal(t, "one", f.a.readText(getImagePath("one")))
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/task"
-	"twindisk/internal/storage/format4/logstate"
 )
 
 func (n *node) beginImport(name string) {
@@ -31,33 +30,16 @@ func TestUnfinishedImportOfPeerDoesNotLockFinishedVolume(t *testing.T) {
 	require.False(t, f.b.volumes["vm"].entry.IsImporting)
 }
 
-func TestImportThatOnlyPeerHasFinishedReturnsToPromotedNode(t *testing.T) {
+func TestImportThatOnlyPeerHasFinishedKeepsBothImages(t *testing.T) {
 	f := newFixture(t, 1)
 	f.a.beginImport("vm")
+	f.writeData("vm")
+	entry := f.a.volumes["vm"].entry
 	f.promoteA(func() { require.NoError(t, f.b.finishImport("vm")) })
-	f.a.volumes["vm"].stage = logstate.Unfinished
 	f.rejoinB()
-	require.False(t, f.a.volumes["vm"].entry.IsImporting)
-	require.False(t, f.b.volumes["vm"].entry.IsImporting)
-	require.True(t, f.a.volumes["vm"].isOutdated)
-	f.b.requireData("vm")
-}
-
-func TestImportOfUnknownStageIsReplacedOnlyAfterAcceptance(t *testing.T) {
-	f := newFixture(t, 1)
-	f.a.beginImport("vm")
-	f.promoteA(func() { require.NoError(t, f.b.finishImport("vm")) })
-	require.NoError(t, f.b.start(false))
-	for range 2 {
-		require.ErrorContains(t, f.merge(onlyAListed), "accept-image /volumes/vm.img")
-		require.False(t, f.a.volumes["vm"].isOutdated)
-		require.True(t, f.a.volumes["vm"].entry.IsImporting)
-	}
-	f.a.acceptImage("/volumes/vm.img")
-	require.NoError(t, f.merge(onlyAListed))
-	require.True(t, f.a.volumes["vm"].isOutdated)
-	require.False(t, f.a.volumes["vm"].entry.IsImporting)
-	f.b.requireData("vm")
+	f.a.requireData()
+	f.a.requireKeptImage(entry)
+	f.b.requireKeptImage(entry)
 }
 
 func TestRepeatedImportOnPromotedNodeKeepsPeersFinishedImage(t *testing.T) {

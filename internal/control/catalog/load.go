@@ -80,7 +80,7 @@ func (c *Catalog) AwaitPeer(cause error) {
 	c.Logger.Error("an image is missing or refused, so this node waits for the peer's catalog", "error", cause)
 }
 
-// ForceTrust accepts an untrusted catalog, for a forced promotion. The volumes that it lacks keep their files, and return with the peer.
+// ForceTrust accepts an untrusted catalog, for a forced promotion. The volumes that it lacks keep their files on both nodes.
 func (c *Catalog) ForceTrust(t *task.Task) error {
 	if c.IsTrusted() {
 		return nil

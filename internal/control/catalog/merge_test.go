@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/membership"
 	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
@@ -101,12 +102,15 @@ func checkSourceOfLostCatalog(t *testing.T, isPromoted bool) {
 			require.NotEmpty(t, f.a.catalog.ListProblems())
 			f.a.isPromoted = isPromoted
 			require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
+			entry := f.b.volumes["first"].entry
 			require.NoError(t, f.merge(onlyAListed))
-			require.Equal(t, "second", f.a.readText(getImagePath("second")))
+			f.a.requireImage("first", "first")
+			f.a.requireImage("second", "second")
+			f.b.requireKeptImage(entry)
 		} else {
 			require.NoError(t, err)
+			f.a.requireData("first")
 		}
-		f.a.requireData("first")
 	}
 }
 
@@ -130,8 +134,11 @@ func checkUnacknowledgedDeletion(t *testing.T, isPromoted bool) {
 	require.ErrorContains(t, f.merge(onlyAListed), "promote --force")
 	f.a.isPromoted = isPromoted
 	require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
+	later := f.b.volumes["later"].entry
 	require.NoError(t, f.merge(onlyAListed))
-	f.a.requireData("kept", "later")
+	f.a.requireData("kept")
+	f.a.requireImage("later", "later")
+	f.b.requireKeptImage(later)
 }
 
 func TestForcedTrustKeepsGrownSize(t *testing.T) {
@@ -180,14 +187,14 @@ func TestForcedPromotionOfStaleNodeDeletesAndShrinksNothing(t *testing.T) {
 	f.b.createWithData("only-b", "both")
 	require.NoError(t, f.b.resize("grown", 2*volumeSize))
 	keptPath := fmt.Sprintf("%s.%016x.kept", getImagePath("both"), f.b.volumes["both"].entry.ID)
+	onlyB := f.b.volumes["only-b"].entry
 	f.b.stop()
 	f.term, f.a.isPromoted = f.term+100, true
 	require.NoError(t, f.a.start(true))
 	f.a.createWithData("both")
 	require.NoError(t, f.b.start(false))
 	require.NoError(t, f.merge(onlyAListed))
-	require.Equal(t, "only-b", f.b.readText(f.b.volumes["only-b"].image.Path))
-	require.True(t, f.a.volumes["only-b"].isOutdated)
+	f.b.requireKeptImage(onlyB)
 	require.Equal(t, "both", f.b.readText(keptPath))
 	require.Equal(t, f.a.volumes["both"].entry, f.b.volumes["both"].entry)
 	require.EqualValues(t, 2*volumeSize, f.b.volumes["grown"].size)
@@ -198,12 +205,12 @@ func TestVolumeThatFormat1DeletedDoesNotReturn(t *testing.T) {
 	stale := metadata.Catalog{IsMigrated: true}.With(Entry{ID: 1, VolumeSpec: newSpec("vm00"), ReadySize: volumeSize})
 	for _, isMigrated := range []bool{true, false} {
 		merged, err := mergeCatalogs([2]replica{
-			{Catalog: metadata.Catalog{IsMigrated: isMigrated}, IsTrusted: true, isListed: true, isPromoted: !isMigrated}, {Catalog: stale, IsTrusted: true},
-		}, 2)
+			{Catalog: metadata.Catalog{IsMigrated: isMigrated}, IsTrusted: true, isListed: true}, {Catalog: stale, IsTrusted: true},
+		}, membership.Record{Term: 2, IsForced: !isMigrated})
 		require.NoError(t, err)
 		tombstone, _ := merged.FindTombstone(1)
-		require.Equal(t, isMigrated, tombstone.KeepsImage)
-		require.Equal(t, isMigrated, len(merged.Volumes) == 0)
+		require.True(t, tombstone.KeepsImage)
+		require.Empty(t, merged.Volumes)
 	}
 }
 

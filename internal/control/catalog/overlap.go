@@ -29,14 +29,9 @@ func (c *Catalog) checkOverlaps(t *task.Task, target metadata.Catalog) (err erro
 	}
 	images := c.locateImages(t, c.file.Catalog, changed...)
 	for _, entry := range changed {
-		refusal := c.checkOverlap(t, target, entry, slices.Concat(c.file.Volumes, changed), images)
-		if refusal == nil {
-			continue
+		if refusal := c.checkOverlap(t, target, entry, slices.Concat(c.file.Volumes, changed), images); refusal != nil {
+			err = errors.Join(err, fmt.Errorf("volume %s: %w", entry.Name, refusal))
 		}
-		if c.isSoleReplica && entry.ReadySize > 0 && !c.HasVolume(entry.ID) {
-			c.abandoned[entry.ID] = entry
-		}
-		err = errors.Join(err, fmt.Errorf("volume %s: %w", entry.Name, refusal))
 	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	replicas "twindisk/internal/storage/format4/replica"
+	"twindisk/internal/control/membership"
 	"twindisk/internal/storage/metadata"
 )
 
@@ -21,6 +21,7 @@ func (f *fixture) promoteA(serveAlone func()) {
 	serveAlone()
 	f.b.stop()
 	f.term, f.a.isPromoted = f.term+100, true
+	f.a.record.ForcedTerm = f.term
 	require.NoError(f, f.a.start(true))
 }
 
@@ -32,16 +33,53 @@ func newNamedSpec(name, path string) admin.VolumeSpec {
 	return admin.VolumeSpec{Name: name, Size: volumeSize, Provisioning: admin.Thick, Paths: [2]string{path, path}}
 }
 
-func TestReturningVolumeTreatsForeignContentAsBlank(t *testing.T) {
+func TestRejoinSetsAsideVolumeThatPromotedNodeLacks(t *testing.T) {
 	f := newFixture(t, 1)
 	f.a.disk.SetBlock("/dev/used", 0, []byte("foreign"))
+	var entry Entry
 	f.promoteA(func() {
 		f.b.disk.SetBlock("/dev/used", 0, nil)
-		require.NoError(t, f.b.create(newNamedSpec("vm", "/dev/used")))
+		require.NoError(t, f.b.create(newNamedSpec("named", "/dev/used")))
+		f.writeData("named")
+		f.b.createWithData("vm")
+		entry = f.b.volumes["vm"].entry
 	})
 	f.a.acceptImage("/dev/used")
 	f.rejoinB()
-	require.Equal(t, replicas.NeedsResync, f.a.volumes["vm"].content)
+	f.a.requireData()
+	f.b.requireData()
+	f.b.requireKeptImage(entry)
+	require.Equal(t, []string{"foreign", "named"}, []string{f.a.readText("/dev/used"), f.b.readText("/dev/used")})
+}
+
+func TestRejoinKeepsBothImagesOfUnfinishedFirstCopy(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		f := newFixture(t, 1)
+		f.a.createWithData("vm", "other")
+		entry := f.a.volumes["vm"].entry
+		f.promoteA(func() {})
+		f.a.volumes["vm"].isIncomplete = true
+		if isDeleted {
+			require.NoError(t, f.a.delete("vm"))
+		}
+		f.rejoinB()
+		f.a.requireData("other")
+		f.b.requireData("other")
+		f.b.requireKeptImage(entry)
+		if !isDeleted {
+			f.a.requireKeptImage(entry)
+		}
+	}
+}
+
+// A creation that begins after the promotion may span a change of the term.
+func TestCreationAfterPromotionFinishesInLaterTerm(t *testing.T) {
+	f := newFixture(t, 1)
+	f.promoteA(func() {})
+	require.NoError(t, f.a.finishChange(func(t *task.Task) (Entry, error) {
+		defer func() { f.term++ }()
+		return f.a.catalog.Create(t, newSpec("vm"))
+	}))
 }
 
 func TestRejoinKeepsVolumeThatOnlyPeerFinished(t *testing.T) {
@@ -58,13 +96,11 @@ func TestRejoinKeepsVolumeThatOnlyPeerFinished(t *testing.T) {
 				f.a.createWithData("vm")
 			}
 			f.rejoinB()
-			require.EqualValues(t, volumeSize, f.a.volumes["vm"].entry.ReadySize)
+			require.Equal(t, "vm", f.b.readText(keptPath))
 			if command == "create" {
 				f.a.requireData("vm")
-				require.Equal(t, "vm", f.b.readText(keptPath))
 			} else {
-				f.b.requireData("vm")
-				require.True(t, f.a.volumes["vm"].isOutdated)
+				f.a.requireData()
 			}
 		})
 	}
@@ -86,14 +122,6 @@ func TestRejoinLeavesConflictingNamedImage(t *testing.T) {
 	}
 }
 
-func TestVolumeOfFormat1ReturnsAfterForcedPromotion(t *testing.T) {
-	promoted := replica{Catalog: metadata.Catalog{IsMigrated: true}, IsTrusted: true, isListed: true, isPromoted: true}
-	other := metadata.Catalog{IsMigrated: true}.With(Entry{ID: 1, VolumeSpec: newSpec("vm"), ReadySize: volumeSize})
-	merged, err := mergeCatalogs([2]replica{promoted, {Catalog: other, IsTrusted: true}}, 2)
-	require.NoError(t, err)
-	require.Equal(t, other.Volumes, merged.Volumes)
-}
-
 func TestVolumeWhoseTombstoneWasDroppedStaysDeleted(t *testing.T) {
 	stale := metadata.Catalog{Generation: metadata.Generation{Term: 1, Counter: 2}}
 	stale = stale.With(Entry{ID: 1, VolumeSpec: newSpec("old"), ReadySize: volumeSize, Generation: stale.Generation})
@@ -104,10 +132,10 @@ func TestVolumeWhoseTombstoneWasDroppedStaysDeleted(t *testing.T) {
 	}
 	for _, c := range []struct{ isPeerListed, isPromoted bool }{{}, {isPeerListed: true}, {isPromoted: true}} {
 		merged, err := mergeCatalogs([2]replica{
-			{Catalog: current, IsTrusted: true, isListed: true, isPromoted: c.isPromoted}, {Catalog: stale, IsTrusted: true, isListed: c.isPeerListed, hasDefect: true},
-		}, 2)
+			{Catalog: current, IsTrusted: true, isListed: true}, {Catalog: stale, IsTrusted: true, isListed: c.isPeerListed, hasDefect: true},
+		}, membership.Record{Term: 2, IsForced: c.isPromoted})
 		require.NoError(t, err)
-		_, hasReturned := merged.FindByID(1)
-		require.Equal(t, c.isPromoted, hasReturned, "%+v", c)
+		tombstone, _ := merged.FindTombstone(1)
+		require.True(t, len(merged.Volumes) == 0 && tombstone.KeepsImage, "%+v", c)
 	}
 }

@@ -27,8 +27,6 @@ var (
 type readRequest struct {
 	// NamedVolumes holds the primary's volumes that have a named image on the secondary.
 	NamedVolumes []Entry `json:"named_volumes,omitempty"`
-	// IsPromoted means that volumes may return to the primary, which then needs replica.AllocatedBytes.
-	IsPromoted bool `json:"is_promoted,omitzero"`
 }
 
 type applyRequest struct {
@@ -50,11 +48,7 @@ type imageState struct {
 func (c *Catalog) registerHandlers() {
 	interruptNotification.Handle(c.Registry, func(*peer.Connection, peer.Empty) { c.interruptionCount++ })
 	handleWithLock(c, readProcedure, func(t *task.Task, request readRequest) (replica, error) {
-		own, err := c.getReplica(t, request.NamedVolumes)
-		if request.IsPromoted {
-			own.AllocatedBytes = c.measureImages(t)
-		}
-		return own, err
+		return c.getReplica(t, request.NamedVolumes)
 	})
 	handleWithLock(c, checkSpaceProcedure, func(t *task.Task, entry Entry) (peer.Empty, error) { return peer.Empty{}, c.checkSpace(t, entry) })
 	handleWithLock(c, confirmRemovalProcedure, func(_ *task.Task, name string) (peer.Empty, error) { c.confirmRemoval(name); return peer.Empty{}, nil })
@@ -95,7 +89,7 @@ func listNamedVolumes(catalog metadata.Catalog, node block.NodeID) []Entry {
 // witness record lists, and isAuthority which of those have no known defect.
 // When it returns nil, both nodes have opened the same volumes, with the same sizes. It releases Lock while an excluded peer opens its images, which can take hours.
 func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAuthority [2]bool) error {
-	remote, err := readProcedure.Call(t, connection, readRequest{NamedVolumes: listNamedVolumes(c.file.Catalog, c.Self.Peer()), IsPromoted: c.Owner.IsPromoted()})
+	remote, err := readProcedure.Call(t, connection, readRequest{NamedVolumes: listNamedVolumes(c.file.Catalog, c.Self.Peer())})
 	if err == nil {
 		err = remote.Catalog.Validate()
 	}
@@ -108,13 +102,13 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 	}
 	var replicas [2]replica
 	replicas[c.Self], replicas[c.Self.Peer()] = local, remote
-	record, _ := c.Owner.GetRecord()
 	for node := range replicas {
-		replicas[node].isListed, replicas[node].hasDefect, replicas[node].forcedTerm = listed[node], !isAuthority[node], record.ForcedTerm
+		replicas[node].isListed, replicas[node].hasDefect = listed[node], !isAuthority[node]
 	}
-	replicas[c.Self].isPromoted = c.Owner.IsPromoted()
-	if listed[c.Self] && !listed[c.Self.Peer()] && !replicas[c.Self].isPromoted {
-		replicas[c.Self].absentIDs = c.listAbsentVolumes(t, remote.Catalog)
+	for id, volume := range c.volumes {
+		if volume.IsIncomplete() {
+			replicas[c.Self].incompleteIDs = append(replicas[c.Self].incompleteIDs, id)
+		}
 	}
 	err = c.applyMerge(t, connection, replicas, listed)
 	isUnknownAdoption := func(entry Entry) bool { return entry.IsBeingAdopted() && !c.HasVolume(entry.ID) }
@@ -132,11 +126,11 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 }
 
 func (c *Catalog) applyMerge(t *task.Task, connection *peer.Connection, replicas [2]replica, listed [2]bool) error {
-	merged, err := mergeCatalogs(replicas, c.Owner.GetTerm())
+	record, _ := c.Owner.GetRecord()
+	merged, err := mergeCatalogs(replicas, record)
 	if err != nil {
 		return err
 	}
-	c.returningSpaceErrors = c.checkReturningVolumes(t, merged, replicas[c.Self.Peer()].AllocatedBytes)
 	return connection.Run(t, func(t *task.Task) error { return c.applyRequest(t, applyRequest{Catalog: merged, Listed: &listed}) })
 }
 

@@ -49,8 +49,7 @@ func TestPromotedNodeFinishesNoEarlierCreation(t *testing.T) {
 				return
 			}
 			f.rejoinB()
-			f.b.requireData("vm")
-			require.True(t, f.a.volumes["vm"].isOutdated)
+			require.Equal(t, "vm", f.b.readText(keptPath))
 		})
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -14,7 +12,6 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/peer"
 	replicas "twindisk/internal/storage/format4/replica"
-	"twindisk/internal/storage/metadata"
 )
 
 // This file refuses a creation or growth that would fill a file system, where sparse volumes and
@@ -66,83 +63,6 @@ func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
 			c.Self, entry.Provisioning, entry.Name, humanize.IBytes(uint64(requiredBytes)), path, humanize.IBytes(uint64(usableBytes)))
 	}
 	return nil
-}
-
-// measureImages returns, by volume ID, the allocated bytes of this node's images. A device counts in full, and an image that cannot be examined as 0.
-func (c *Catalog) measureImages(t *task.Task) map[uint64]int64 {
-	allocatedBytes := map[uint64]int64{}
-	for id, image := range c.locateImages(t, c.file.Catalog) {
-		allocatedBytes[id] = image.AllocatedBytes
-		if image.IsDevice {
-			entry, _ := c.file.FindByID(id)
-			allocatedBytes[id] = entry.Size
-		}
-	}
-	return allocatedBytes
-}
-
-// countReturningBytes returns the space that this node must allocate to copy the volume of entry, or 0 if it copies none.
-// peerAllocatedBytes is what the peer's image has allocated. medium is that of a named file outside the file system of VolumeDirectory, and otherwise empty.
-func (c *Catalog) countReturningBytes(t *task.Task, entry Entry, peerAllocatedBytes int64) (requiredBytes int64, medium string) {
-	if local, isListed := c.file.FindByID(entry.ID); isListed && !c.isSupersededBy(local, entry) {
-		return 0, ""
-	}
-	imageBytes, isNamed := entry.Size, entry.Paths[c.Self] != ""
-	if entry.Provisioning != admin.Thick {
-		imageBytes = min(imageBytes, peerAllocatedBytes)
-	}
-	info, err := c.statFile(t, c.getImagePath(entry))
-	if err == nil {
-		if imageBytes -= info.AllocatedBytes; imageBytes <= 0 || info.IsDevice {
-			return 0, ""
-		}
-	} else if isNamed {
-		return 0, "" // The merge refuses that image.
-	}
-	if isNamed {
-		if directoryInfo, err := c.statFile(t, c.VolumeDirectory); err != nil || directoryInfo.Medium != info.Medium {
-			medium = info.Medium
-		}
-	}
-	return imageBytes + replicas.GetMaxMetadataBytes(entry.Size), medium
-}
-
-// checkReturningVolumes returns an error for each volume of merged that needs space, by its ID, unless those of its file system fit together:
-// the resync allocates a sparse one only later. peerAllocatedBytes is the result of the peer's measureImages.
-func (c *Catalog) checkReturningVolumes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) map[uint64]error {
-	returning, requiredBytes := map[string][]Entry{}, map[string]int64{}
-	for _, entry := range merged.Volumes {
-		if volumeBytes, medium := c.countReturningBytes(t, entry, peerAllocatedBytes[entry.ID]); volumeBytes > 0 {
-			returning[medium], requiredBytes[medium] = append(returning[medium], entry), requiredBytes[medium]+volumeBytes
-		}
-	}
-	refusals := map[uint64]error{}
-	for _, medium := range slices.Sorted(maps.Keys(returning)) {
-		path := c.VolumeDirectory
-		if medium != "" {
-			path = c.getImagePath(returning[medium][0])
-		}
-		usableBytes, err := c.GetUsableBytes(t, path)
-		if err == nil && requiredBytes[medium] <= usableBytes {
-			continue
-		}
-		if err == nil {
-			err = fmt.Errorf("the returning volumes need %s in %s on node %s, which can spare %s",
-				humanize.IBytes(uint64(requiredBytes[medium])), path, c.Self, humanize.IBytes(uint64(usableBytes)))
-		}
-		for _, entry := range returning[medium] {
-			refusals[entry.ID] = fmt.Errorf("volume %s: %w: free space, or discard the only copy, on node %s, with `twindisk volume delete %[1]s`", entry.Name, err, c.Self.Peer())
-		}
-	}
-	return refusals
-}
-
-// checkReturningSpace refuses to copy a volume that would help to fill the disk of a node that serves alone.
-func (c *Catalog) checkReturningSpace(entry Entry) error {
-	if !c.isSoleReplica {
-		return nil
-	}
-	return c.returningSpaceErrors[entry.ID]
 }
 
 // GetUsableBytes returns the space that images may allocate in the file system of path. It needs no lock.

@@ -5,38 +5,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/control/membership"
 	"twindisk/internal/storage/metadata"
 )
 
-// A forced promotion of node a ends after ForceTrust, so its record does not show it.
-func TestInterruptedPromotionDropsNoVolume(t *testing.T) {
-	for _, hasMetadata := range []bool{true, false} {
-		f := newFixture(t, 1)
-		f.a.createWithData("vm")
-		f.createNamedWithData("named")
-		f.b.stop()
-		f.a.stop()
-		for _, path := range catalogPaths {
-			f.a.disk.RemoveFile(path)
-		}
-		for _, volume := range f.b.volumes {
-			if !hasMetadata {
-				f.a.disk.RemoveFile(getStatePath(volume.entry.ID))
-			}
-		}
-		require.NoError(t, f.a.start(true))
-		require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
-		require.NoError(t, f.a.start(true))
-		require.NoError(t, f.b.start(false))
-		if err := f.merge(onlyAListed); hasMetadata {
-			require.NoError(t, err)
-			f.a.requireData("vm", "named")
-		} else {
-			require.ErrorContains(t, err, "may be the only current copy")
-			require.Equal(t, []string{"named", "vm"}, f.a.catalog.ListRefusedNames())
-		}
-		f.b.requireData("vm", "named")
+// Node a has lost its catalog, and is promoted.
+func TestPromotionWithoutCatalogKeepsEveryImage(t *testing.T) {
+	f := newFixture(t, 1)
+	f.a.createWithData("vm")
+	f.createNamedWithData("named")
+	entry := f.a.volumes["vm"].entry
+	for _, path := range catalogPaths {
+		f.a.disk.RemoveFile(path)
 	}
+	f.promoteA(func() {})
+	require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
+	f.rejoinB()
+	f.a.requireData()
+	f.a.requireImage("vm", "vm")
+	f.b.requireKeptImage(entry)
+	require.Equal(t, []string{"named", "named"}, []string{f.a.readText("/dev/named"), f.b.readText("/dev/named")})
 }
 
 // A record of format 1 does not always show whether the peer has rejoined since its forced promotion.
@@ -46,8 +34,8 @@ func TestEarlierPromotionProtectsNamedImageOfFormat1(t *testing.T) {
 		entry := Entry{ID: 1, VolumeSpec: newNamedSpec("vm", "/dev/vm"), ReadySize: volumeSize}
 		excluded := replica{Catalog: migrated.With(entry), IsTrusted: true}
 		entry.ID = 2
-		listed := replica{Catalog: migrated.With(entry), IsTrusted: true, isListed: true, forcedTerm: forcedTerm}
-		merged, err := mergeCatalogs([2]replica{listed, excluded}, forcedTerm+200)
+		listed := replica{Catalog: migrated.With(entry), IsTrusted: true, isListed: true}
+		merged, err := mergeCatalogs([2]replica{listed, excluded}, membership.Record{Term: forcedTerm + 200, ForcedTerm: forcedTerm})
 		require.NoError(t, err)
 		require.Len(t, merged.Volumes, 1)
 		require.Equal(t, [2]string{"/dev/vm", expectedPath}, merged.Volumes[0].Paths)

@@ -19,8 +19,6 @@ type fixture struct {
 	a, b    *testNode
 	witness Snapshot
 	now     time.Duration
-	// bootTimes holds the Config.BootTime of the next process of each node.
-	bootTimes [2]time.Duration
 	// hosts holds where the next process of each node runs.
 	hosts [2]Host
 	// lastID makes instances and incarnations unique.
@@ -35,7 +33,7 @@ type testNode struct {
 
 // newFixture returns a connected pair that is in sync, with node a as the primary.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, now: time.Minute, bootTimes: [2]time.Duration{1000 * time.Hour, 2000 * time.Hour}}
+	f := &fixture{T: t, now: time.Minute}
 	f.hosts = [2]Host{{HardwareID: "server-a", Address: "a"}, {HardwareID: "server-b", Address: "b"}}
 	f.restoreWitness(Snapshot{})
 	f.a, f.b = f.start(block.NodeA, State{Disk: "disk-a"}, VolatileState{}), f.start(block.NodeB, State{Disk: "disk-b"}, VolatileState{})
@@ -61,7 +59,7 @@ func newDegradedFixture(t *testing.T) *fixture {
 func (f *fixture) start(id block.NodeID, state State, volatile VolatileState) *testNode {
 	f.lastID++
 	config := Config{
-		Self: id, NewInstance: Instance(f.lastID), BootID: "boot", BootTime: f.bootTimes[id],
+		Self: id, NewInstance: Instance(f.lastID), BootID: "boot",
 		PeerAddress: f.hosts[id.Peer()].Address, HardwareID: f.hosts[id].HardwareID,
 		PeerTimeout: time.Second / 2, TakeoverTimeout: 3 * time.Second, CatchUpTimeout: 10 * time.Second,
 	}
@@ -121,7 +119,7 @@ func (f *fixture) connect(first, second *testNode) (Plan, error) {
 	for {
 		first.Disconnect()
 		second.Disconnect()
-		firstHello, secondHello := first.GetDatedHello(f.now), second.GetDatedHello(f.now)
+		firstHello, secondHello := first.GetHello(), second.GetHello()
 		firstPlan, firstErr := first.Connect(firstHello, secondHello, f.now)
 		secondPlan, secondErr := second.Connect(secondHello, firstHello, f.now)
 		first.store()

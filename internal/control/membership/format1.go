@@ -98,7 +98,11 @@ func (s *State) UnmarshalJSON(content []byte) error {
 	if keys["complete_boot"] == nil {
 		type plainState State
 		*s = State{}
-		return json.Unmarshal(content, (*plainState)(s))
+		err := json.Unmarshal(content, (*plainState)(s))
+		if keys["has_unexamined_images"] != nil { // Format 4 let such a node connect, and then required the rejoin.
+			s.Defect = Diverged
+		}
+		return err
 	}
 	var old format1State
 	err := json.Unmarshal(content, &old)

@@ -66,12 +66,6 @@ func (m *Machine) getWitnessLeaseExpiry() time.Duration {
 	if faultpoint.IsActive("serve-without-witness-lease") {
 		return math.MaxInt64
 	}
-	if m.hasUnwrittenPromotion() && m.promotion.isEffective {
-		return m.getPromotionHeldAt() + pauseThreshold
-	}
-	if m.mustAwaitReplacedLease(m.steppedAt) {
-		return 0
-	}
 	return m.witnessLeaseExpiry
 }
 
@@ -105,7 +99,7 @@ func (m *Machine) mayConfirmAlone(now time.Duration) bool {
 }
 
 // mayHaveLostLease reports that the witness may have lost the record under which another instance holds the lease. That takes
-// a lapse of this node's own lease, or a reboot or swap that the pair's record does not show. A record of no incarnation has an operator's word, or predates the lease.
+// a lapse of this node's own lease, or a reboot or swap that the pair's record does not show. A record of no incarnation predates the lease.
 func (m *Machine) mayHaveLostLease(now time.Duration) bool {
 	own := &m.state.Record
 	return m.isUnconfirmed() && own.Incarnation != "" && (m.awaitsNewTerm() || own.Degraded && now >= m.witnessLeaseExpiry)
@@ -116,7 +110,7 @@ func (m *Machine) mayHaveLostLease(now time.Duration) bool {
 func (m *Machine) mustAwaitLeaseExpiry(now time.Duration) bool {
 	own, view := &m.state.Record, &m.witness
 	isHeldByOther := own.Degraded && !m.isInstanceListed() && !m.volatile.HasHeldLease || m.mayHaveLostLease(now) ||
-		view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && !own.isUnwrittenForcedPromotion()
+		view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance)
 	isReleased := view.Lease.RenewedAt == 0 && m.IsConfirmed()
 	return isHeldByOther && !isReleased && now <= view.leaseWrite.seenAt+WitnessLeaseDuration
 }
@@ -136,7 +130,7 @@ type renewal struct {
 // renewLease returns the renewal once a new checkpoint number is stored. Publishing that exposes every earlier copy of the disk.
 func (m *Machine) renewLease(now time.Duration) Action {
 	if m.renewal.checkpoint == 0 && !faultpoint.IsActive("renewal-keeps-checkpoint") {
-		m.state.Checkpoint, m.state.History = m.state.Checkpoint+1, m.history
+		m.state.Checkpoint++
 		m.renewal = renewal{checkpoint: m.state.Checkpoint, deadline: now + renewalInterval}
 	}
 	if m.stored.Checkpoint < m.renewal.checkpoint && now < m.renewal.deadline {
@@ -149,7 +143,6 @@ func (m *Machine) renewLease(now time.Duration) Action {
 func (m *Machine) newLease(renewedAt time.Duration) Lease {
 	return Lease{
 		RenewedAt: renewedAt, Checkpoint: Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint},
-		History: m.exportHistory(renewedAt), HasReplacedLease: m.mustAwaitReplacedLease(m.steppedAt),
 	}
 }
 
@@ -157,7 +150,6 @@ func (m *Machine) newLease(renewedAt time.Duration) Lease {
 // checkpoint, and spares its next boot the wait for the lease. current is a recent read.
 func (m *Machine) ReleaseLease(current Snapshot) Action {
 	release := m.newLease(0)
-	release.History = History{}
 	if !m.volatile.IsStopped || !m.HoldsWitnessLease() || current.Record != m.state.Record || current.Lease == release || faultpoint.IsActive("skip-lease-release") {
 		return Action{}
 	}

@@ -9,13 +9,9 @@ import (
 )
 
 const (
-	// forcedTermStep puts a forced promotion above any term that an unreachable peer may have reached.
-	forcedTermStep = 1 << 20
 	// unseenTermStep puts a record above the terms that a copy of the primary may have reached at a witness that has lost them.
 	// That copy then cannot displace the pair when it returns.
 	unseenTermStep = 1000
-	// forcedCheckpointStep puts a forcibly promoted disk above any checkpoint that others remember of it.
-	forcedCheckpointStep = 1 << 32
 )
 
 // Config is the fixed input of a Machine.
@@ -27,16 +23,10 @@ type Config struct {
 	BootID string
 	// PeerAddress is where this process dials its peer. HardwareID is that of Host.
 	PeerAddress, HardwareID string
-	// BootTime is the wall time since the Unix epoch at which the clock of the Machine showed 0.
-	BootTime time.Duration
-	// LoadDuration is how long the process has run before New, which is no part of an outage.
-	LoadDuration time.Duration
 	// Files identifies the files from which the State was read.
 	Files FileIDs
 	// IsRolledBack means that an earlier process of this boot has stored a later superblock of this store.
 	IsRolledBack bool
-	// HasVolumes means that the catalog lists a volume, which it may do although the State is new.
-	HasVolumes bool
 	// PeerTimeout applies to the primary, and TakeoverTimeout to the secondary.
 	PeerTimeout, TakeoverTimeout time.Duration
 	// CatchUpTimeout is how long a secondary waits for a connected primary to start mirroring before it takes over.
@@ -76,13 +66,12 @@ type Machine struct {
 	exclusion          exclusionStep
 	proposal           proposal
 	renewal            renewal
-	promotion          promotionView
+	// promotion is nil unless a forced promotion is running.
+	promotion *promotion
 	// acceptedTerm is the term of the record that an operator has confirmed with ConfirmPair, or 0.
 	acceptedTerm uint64
 	// steppedAt is the time of the latest call of Next.
 	steppedAt time.Duration
-	// history is ahead of that in state, which changes only when it must be stored.
-	history History
 }
 
 // New returns the machine of a node that has just started from state. After a reboot, volatile is zero.
@@ -124,7 +113,6 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	if !m.isListed() || m.state.Defect != NoDefect {
 		m.RevokeUpToDate()
 	}
-	m.loadHistory(volatile.Instance == 0, now)
 	return m
 }
 
@@ -198,25 +186,24 @@ func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
 }
 
 // Adopt takes record if it is newer than the known one. Its source does not matter: a record
-// from a witness of any incarnation can exclude this node.
+// from a witness of any incarnation can exclude this node. Only adoptConfirmedRival lets one promotion replace another.
 func (m *Machine) Adopt(record Record, now time.Duration) {
-	previous, self := m.state.Record, m.config.Self
-	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
-		return
+	own := &m.state.Record
+	if record.Term > own.Term && (own.Term == 0 || record.PairID == own.PairID) && !m.isRivalPromotion(record) {
+		m.replaceRecord(record, now)
 	}
-	isServedByCopy, wasServing := m.isServedByCopy(record), m.isServing()
-	isForked, isForced := m.isForkedBy(record), record.ForcedTerm != previous.ForcedTerm && previous.Term > 0
+}
+
+func (m *Machine) replaceRecord(record Record, now time.Duration) {
+	previous, self := m.state.Record, m.config.Self
+	isServedByCopy, isForked := m.isServedByCopy(record), m.isForkedBy(record)
+	// A node without a record cannot tell whether it has kept images from before the promotion.
+	isForced := record.ForcedTerm != previous.ForcedTerm && (previous.Term > 0 || record.IsForced) ||
+		previous.promotes(self) && record.promotes(self.Peer())
 	m.state.Record, m.state.Pending, m.exclusion = record, NoSwap, notExcluding
 	m.witness.isCurrent = m.witness.isCurrent && m.witness.Record == record
 	if record.Term < m.state.ProposedTerm && !m.IsConfirmed() {
 		m.state.Pending, m.session = Outranking, nil
-	}
-	if !record.IsForced || record.Primary != self {
-		m.forgetPromotion()
-	}
-	wasAlone := previous.Primary == self && previous.Degraded
-	if record.Primary == self && record.Degraded && !wasAlone {
-		m.markHistoryDated()
 	}
 	if !m.isListed() {
 		m.state.Proposers = [proposerCount]Instance{} // A copy of this disk has the same ones, and may be readmitted in its place.
@@ -232,23 +219,20 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	}
 	// The primary may have had to wait for this record, and the session in which it did may have ended already.
 	m.postponeCatchUpDeadline(now)
+	if previous.Term == 0 && !m.isListed() {
+		m.markDefect(Inconsistent)
+		m.state.ForgottenTerm = unknownTerm // The node's previous disk may have served alone.
+	}
 	switch {
 	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)
-		m.state.IsContested, m.state.History = m.state.IsContested || isForced && (wasAlone || wasServing) || previous.IsForced && wasAlone, m.history
 	case isServedByCopy:
 		m.markStateLost()
+	case isForced && m.isListed():
+		m.markDefect(Inconsistent) // Until FinishPromotion.
 	case m.isListed():
 	case previous.Disks[self] == m.state.Disk && record.Disks[self] != m.state.Disk:
 		m.markStateLost() // Another disk has served in its place, possibly with the same images.
-	case previous.Term == 0:
-		m.markDefect(Inconsistent)
-		m.state.ForgottenTerm = unknownTerm // The node's previous disk may have served alone.
-		if isPeerPromoted := record.IsForced && !m.IsPrimary(); isPeerPromoted && m.config.HasVolumes {
-			m.markDefect(Diverged)
-		} else {
-			m.state.HasUnexaminedImages = isPeerPromoted
-		}
 	case m.session == nil:
 		m.RevokeUpToDate()
 	}
@@ -274,50 +258,9 @@ func (m *Machine) isServedByCopy(record Record) bool {
 	return record.Degraded && record.lists(self, m.state.Disk) && (!isOwn || !mayHaveExcluded)
 }
 
-// ForcePromotion makes this node the sole primary on an operator's word that the peer is down. The node must have a record: see ErrNoRecord.
-// isIntact means that no volume is known to lack writes which it once held.
-func (m *Machine) ForcePromotion(isIntact bool, now time.Duration) {
-	record, self := m.state.Record, m.config.Self
-	isRepetition := m.history.hasPromotion() && !m.state.IsContested
-	record.Term = m.computeForcedTerm(m.promotion.rivalTerm)
-	if !m.IsPrimary() || m.state.Defect != NoDefect {
-		record.PromotionTerm = record.Term
-	}
-	record.Primary, record.Degraded, record.ForcedTerm, record.Incarnation = self, true, record.Term, ""
-	record.Disks[self], record.Instances[self] = m.state.Disk, m.volatile.Instance
-	// After an earlier promotion, the disk still lacks what it lacked then, although its defect and its checkpoint no longer show that.
-	switch {
-	case record.IsForced && m.isServing():
-	case !isIntact || m.state.Defect != NoDefect:
-		record.ForcedCheckpoint = 0
-	case !record.IsForced:
-		record.ForcedCheckpoint = m.state.Checkpoint
-	case !m.IsPrimary():
-		record.ForcedCheckpoint = 0
-	}
-	record.IsForced = true
-	m.Adopt(record, now)
-	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
-	m.state.IsContested, m.state.HasUnexaminedImages, m.promotion = false, false, promotionView{watchedSince: now, isEffective: true}
-	m.state.IsRolledBack, m.state.HasPromotionLapsed, m.state.OverriddenLease = false, false, m.witness.Lease.Checkpoint
-	m.ExtendPromotion(now)
-	m.recordPromotion(isRepetition, now)
-	if !faultpoint.IsActive("forced-disk-stays-outdated") {
-		m.state.Checkpoint += forcedCheckpointStep
-	}
-	m.becomeUpToDate()
-}
-
-// IsForcedPeerIntact reports that the peer held everything that it had confirmed to this node when it was forcibly promoted.
-func (m *Machine) IsForcedPeerIntact() bool {
-	record, known := &m.state.Record, m.state.PeerCheckpoint
-	return !m.IsPrimary() && record.Disks[record.Primary] == known.Disk && record.ForcedCheckpoint >= max(known.Number, 1) ||
-		faultpoint.IsActive("report-only-dirty-blocks")
-}
-
 // Stop ends the permission to serve. The replica stays up to date for the next process of this boot.
 // A swap that was never sent is withdrawn, or that process could not connect without the witness.
 func (m *Machine) Stop() {
-	m.volatile.IsStopped, m.exclusion, m.state.History = true, notExcluding, m.history
+	m.volatile.IsStopped, m.exclusion = true, notExcluding
 	m.WithdrawUnsentSwap()
 }

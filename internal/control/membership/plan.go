@@ -2,7 +2,6 @@ package membership
 
 import (
 	"fmt"
-	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -17,8 +16,6 @@ type Hello struct {
 	LastPeer LastPeer     `json:"last_peer"`
 	// IsServing means that the membership let the node serve.
 	IsServing bool `json:"is_serving"`
-	// History is ahead of that in State.
-	History History `json:"history"`
 	// PeerAddress and HardwareID are those of the Config.
 	PeerAddress string `json:"peer_address"`
 	HardwareID  string `json:"hardware_id"`
@@ -38,6 +35,18 @@ func (h *Hello) IsListed() bool { return h.State.Record.lists(h.Node, h.State.Di
 // isAuthority reports that the sender is listed, and knows of no write that its disk lacks.
 func (h *Hello) isAuthority() bool { return h.IsListed() && h.State.Defect == NoDefect }
 
+// DivergedError refuses a session because Node is Diverged.
+type DivergedError struct {
+	Node block.NodeID
+	// IsComparable means that the other node is listed alone, so a rejoin would copy its volumes.
+	IsComparable bool
+}
+
+func (e *DivergedError) Error() string {
+	return fmt.Sprintf("node %s may hold writes that the primary lacks: run `twindisk rejoin` there to list them, "+
+		"and `twindisk rejoin --discard-local-writes` to discard them", e.Node)
+}
+
 // Plan is how two connected nodes resume mirroring.
 type Plan struct {
 	// AwaitsNewTerm means that neither disk may change. The session only lets
@@ -48,19 +57,12 @@ type Plan struct {
 	IsAuthority [2]bool
 }
 
-// GetDatedHello returns the hello for the peer. Its History is dated now, since the process may have been paused after its latest step.
-func (m *Machine) GetDatedHello(now time.Duration) Hello {
-	hello := m.GetHello()
-	hello.History = m.exportHistory(now)
-	return hello
-}
-
-// GetHello returns this node's hello without a History.
+// GetHello returns this node's hello.
 func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
-		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(),
+		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.derivePermission(&m.state, m.steppedAt).Serve,
 		PeerAddress: m.config.PeerAddress, HardwareID: m.config.HardwareID,
 	}
 }
@@ -76,10 +78,8 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 		// Of the pending swaps, only the rejoin of the connected instance allows mirroring with either outcome.
 		hasConflictingSwap := state.Pending != NoSwap && (state.Pending != Rejoin || state.ProposedPeer != peer.Instance)
 		switch {
-		case state.Defect == Diverged && state.IsContested && !faultpoint.IsActive("discard-diverged-writes"):
-			return false, errContested
 		case state.Defect == Diverged && !faultpoint.IsActive("discard-diverged-writes"):
-			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
+			return false, &DivergedError{Node: hello.Node, IsComparable: record.Degraded && peer.isAuthority()}
 		case hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired:
 			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
 		case hello.MustReadWitness && !peer.State.provesPeerExcluded():

@@ -1,17 +1,12 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
 	"time"
 )
 
 // PeerNotConnected is the problem that a known cause replaces.
 const PeerNotConnected = "the peer is not connected: start it, or repair the link"
-
-// ErrNoRecord refuses the forced promotion of a node that knows neither the pair's ID nor its term, and so would start a second pair.
-var ErrNoRecord = errors.New("this node has no record of the pair, and cannot be promoted without one: start the witness or the peer, which supply it; " +
-	"if the witness is empty and the peer's disk is lost, first start the peer on an empty disk")
 
 // ListProblems names what prevents a failover now, or this node from serving, and the way out.
 func (m *Machine) ListProblems(now time.Duration) (problems []string) {
@@ -39,8 +34,6 @@ func (m *Machine) describeWitness(now time.Duration) string {
 		return "the witness's record belongs to another pair of this name: check the pair name, or empty this node's data directory if it is foreign"
 	case m.IsConfirmed() || !m.witness.isCurrent || m.state.Record.Term == 0:
 		return ""
-	case m.state.Record.isUnwrittenForcedPromotion():
-		return fmt.Sprintf("the witness does not hold the forced promotion of node %s", m.state.Record.Primary)
 	case m.session != nil || m.mayConfirmAlone(now):
 		return "the witness has restarted or lost data, and the primary has yet to confirm the record"
 	case m.mayOtherServe(now):
@@ -70,18 +63,13 @@ func (m *Machine) describeReplica(now time.Duration) string {
 		advice = ""
 	}
 	switch defect := m.state.Defect; {
-	case defect == Diverged && m.state.IsContested:
-		return contestedAdvice
+	case defect == Diverged && m.IsPromoted():
+		return "this node's forced promotion is unfinished or contested: run `twindisk promote --force` on the node to keep"
 	case defect == Diverged:
-		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
-	case defect == NoDefect && m.hasUnwrittenPromotion() && m.promotion.hasLapsed:
-		return "this node was down before its forced promotion reached the witness, and the peer may have been promoted since, or have taken over" + advice
-	case defect == NoDefect && m.hasUnwrittenPromotion() && !m.promotion.isEffective && m.mayHaveMissedTakeover():
-		return "this node has restarted or paused before its forced promotion reached the witness, and no confirmed record rules out that the peer has taken over" + advice
-	case defect == NoDefect && m.hasUnwrittenPromotion() && !m.promotion.isEffective:
-		return "this node's forced promotion has not reached the witness, so it waits until no other node shows signs of serving"
-	case m.mustAwaitReplacedLease(now):
-		return fmt.Sprintf("this node's forced promotion may have replaced a valid lease, so it holds requests for up to %v", WitnessLeaseDuration)
+		return "this node may hold writes that the primary lacks: `twindisk rejoin` lists them, " +
+			"and `twindisk rejoin --discard-local-writes` discards them"
+	case defect == Inconsistent && m.IsPromoted():
+		return "this node's forced promotion is unfinished: repeat `twindisk promote --force`"
 	case defect == NoDefect && m.IsPrimary() && m.witness.isReachable && m.mustAwaitLeaseExpiry(now):
 		return fmt.Sprintf("this node or the witness has restarted, so this node waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
 	case defect == NoDefect && m.IsPrimary() && !m.witness.isReachable && now >= m.getMirroringDeadline():

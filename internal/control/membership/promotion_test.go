@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 	"time"
@@ -22,37 +23,44 @@ func (f *fixture) runWithoutWitness(duration time.Duration, nodes ...*testNode) 
 	}
 }
 
-// runCutOff runs n without the witness for duration, and others with it.
-func (n *testNode) runCutOff(duration time.Duration, others ...*testNode) {
-	for deadline := n.f.now + duration; n.f.now < deadline; {
-		n.f.runWithoutWitness(tickInterval, n)
+// runPromotion runs `promote --force` on n until the witness has stored it, or it is refused. others run beside n.
+func (n *testNode) runPromotion(others ...*testNode) error {
+	f := n.f
+	require.NoError(f, n.BeginPromotion(f.now))
+	for deadline := f.now + time.Minute; !n.HasWonPromotion(); f.run(tickInterval, n) {
+		require.Less(f, f.now, deadline, "the promotion of node %s does not end", n.config.Self)
+		if err := n.CheckPromotion(f.now); err != nil {
+			n.EndPromotion()
+			return err
+		}
 		for _, other := range others {
-			n.f.run(tickInterval, other)
+			f.run(tickInterval, other)
 		}
 	}
+	return nil
 }
 
-// forcePromotion promotes n while it cannot reach the witness. Only others run meanwhile.
-func (n *testNode) forcePromotion(others ...*testNode) {
-	n.runCutOff(2*WitnessLeaseDuration, others...)
-	n.ForcePromotion(true, n.f.now)
-	n.store()
-	n.runCutOff(time.Second, others...)
-	require.True(n.f, n.getPermission().Serve)
+// forcePromotion promotes n, and runs it until it serves.
+func (n *testNode) forcePromotion() {
+	require.NoError(n.f, n.runPromotion())
+	require.False(n.f, n.getPermission().Serve, "the content is not accepted yet")
+	require.NoError(n.f, n.FinishPromotion())
+	n.EndPromotion()
+	n.f.run(2*tickInterval, n)
+	require.True(n.f, n.getPermission().Serve && n.HoldsWitnessLease())
 }
 
-// exchangeHellos tries to connect nodes whose records conflict, often enough for each to act on the other's decision.
-func (f *fixture) exchangeHellos(first, second *testNode) {
-	for range 3 {
-		_, err := f.connect(first, second)
-		require.Error(f, err)
-	}
-}
-
-func (n *testNode) requireContested() {
-	require.False(n.f, n.getPermission().Serve)
-	require.Equal(n.f, Diverged, n.GetReplicaState())
-	require.Contains(n.f, n.joinProblems(), contestedAdvice)
+// requireRejoin requires that other is diverged from primary, and that the pair is in sync after its rejoin.
+func (f *fixture) requireRejoin(primary, other *testNode) {
+	_, err := f.connect(primary, other)
+	var diverged *DivergedError
+	require.ErrorAs(f, err, &diverged)
+	require.Equal(f, &DivergedError{Node: other.config.Self, IsComparable: true}, diverged)
+	require.NoError(f, other.DiscardLocalWrites())
+	f.run(2*time.Second, primary, other)
+	f.resync(primary, other)
+	f.run(3*time.Second, primary, other)
+	require.True(f, primary.IsInSync() && other.IsInSync() && primary.IsPrimary() && !primary.IsPromoted())
 }
 
 // runForEachOrder passes nodes that are disconnected, with each node as the first one.
@@ -69,117 +77,52 @@ func runForEachOrder(t *testing.T, body func(f *fixture, first, second *testNode
 	}
 }
 
-func TestEarlierPromotionYieldsToServingPeer(t *testing.T) {
-	for name, witnessRunDuration := range map[string]time.Duration{"unwritten": 0, "written": 2 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			runForEachOrder(t, func(f *fixture, earlier, later *testNode) {
-				earlier.forcePromotion()
-				later.forcePromotion()
-				f.run(witnessRunDuration, later)
-				promotionTerm := later.state.Record.PromotionTerm
-				earlier = earlier.restart()
-				require.False(f, earlier.getPermission().Serve, "a new process must look for its peer first")
-				f.exchangeHellos(earlier, later)
-				for range 100 {
-					require.True(f, later.getPermission().Serve)
-					earlier.requireContested()
-					f.run(tickInterval, earlier, later)
-				}
-				require.Equal(f, promotionTerm, later.state.Record.PromotionTerm, "its VMs must not restart")
-				require.Equal(f, later.state.Record, earlier.state.Record)
-				earlier.DiscardLocalWrites()
-				f.resync(later, earlier)
-				f.run(3*time.Second, later, earlier)
-				require.True(f, later.IsInSync() && earlier.IsInSync())
-			})
-		})
-	}
-}
-
-func TestServingPromotionOutranksWrittenOneOfStoppedPeer(t *testing.T) {
-	runForEachOrder(t, func(f *fixture, earlier, later *testNode) {
-		earlier.forcePromotion()
-		f.run(2*time.Second, earlier)
-		later.forcePromotion()
-		for deadline := f.now + 2*WitnessLeaseDuration; f.now < deadline; f.run(tickInterval, later) {
-			require.True(f, later.getPermission().Serve)
-		}
-		require.True(f, later.HoldsWitnessLease())
-		earlier = earlier.restart()
-		f.run(time.Second, earlier)
-		earlier.requireContested()
+func TestPromotionNeedsWitness(t *testing.T) {
+	runForEachOrder(t, func(f *fixture, n, _ *testNode) {
+		expected := n.state
+		require.NoError(f, n.BeginPromotion(f.now))
+		require.ErrorContains(f, n.BeginPromotion(f.now), "is running")
+		f.runWithoutWitness(2*WitnessLeaseDuration, n)
+		require.ErrorIs(f, n.CheckPromotion(f.now), ErrNoWitness)
+		require.Equal(f, expected, n.state)
+		require.False(f, n.getPermission().Serve)
 	})
 }
 
-func TestRestartedPromotionYieldsToUnknownOneAtWitness(t *testing.T) {
-	runForEachOrder(t, func(f *fixture, earlier, later *testNode) {
-		earlier.forcePromotion()
-		later.forcePromotion()
-		f.run(2*time.Second, later)
-		expected := f.witness.Record
-		earlier = earlier.restart()
-		f.requireNeverServes(earlier)
-		require.Equal(f, expected, f.witness.Record)
-		later = later.restart()
-		f.run(2*time.Second, later)
-		require.True(f, later.getPermission().Serve)
-		f.run(5*time.Second, later, earlier)
-		earlier.requireContested()
-		require.True(f, later.getPermission().Serve)
-	})
-}
-
-func TestUnorderedPromotionsAwaitOperator(t *testing.T) {
-	runForEachOrder(t, func(f *fixture, kept, other *testNode) {
-		kept.forcePromotion()
-		f.runWithoutWitness(2*WitnessLeaseDuration, kept, other)
-		other.ForcePromotion(true, f.now)
-		f.runWithoutWitness(2*time.Second, kept, other)
-		kept, other = kept.restart(), other.restart()
-		f.exchangeHellos(kept, other)
-		f.requireNeverServes(kept, other)
-		kept.requireContested()
-		other.requireContested()
-
-		kept.forcePromotion()
-		kept = kept.restart()
-		f.exchangeHellos(kept, other)
-		f.run(5*time.Second, kept, other)
-		require.True(f, kept.getPermission().Serve)
-		other.requireContested()
-	})
-}
-
-func TestPromotionStopsBesideLiveLease(t *testing.T) {
+func TestPromotionIsRefusedBesideLiveLease(t *testing.T) {
 	f := newDegradedFixture(t)
-	f.b.forcePromotion(f.a)
-	for range 3 * renewalInterval / tickInterval {
-		f.run(tickInterval, f.a, f.b)
-		require.True(t, f.a.getPermission().Serve)
-	}
-	require.False(t, f.b.getPermission().Serve)
-	f.requireNeverServes(f.b, f.a)
-	f.b.requireContested()
-
-	f.exchangeHellos(f.a, f.b)
-	f.run(3*time.Second, f.a, f.b)
+	require.ErrorContains(t, f.b.runPromotion(f.a), "node a serves alone")
 	require.True(t, f.a.getPermission().Serve)
-	require.True(t, f.a.state.Record.IsForced, "the merge must keep the volumes that only node b has")
-	f.b.DiscardLocalWrites()
-	f.resync(f.a, f.b)
-	f.run(3*time.Second, f.a, f.b)
-	require.True(t, f.a.IsInSync() && f.b.IsInSync())
+	f.requireNeverServes(f.b, f.a)
 }
 
-func TestLateRenewalOfDeadPeerOnlySuspendsPromotion(t *testing.T) {
+func TestPromotionIsRefusedBesideConnectedPeer(t *testing.T) {
+	require.ErrorIs(t, newFixture(t).b.runPromotion(), errPeerConnected)
+}
+
+// Node a is paused, or cut off from both. An empty witness does not show its lease.
+func TestPromotionOutwaitsLease(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		f := newDegradedFixture(t)
+		if isEmptied {
+			f.restoreWitness(Snapshot{})
+		}
+		f.b.forcePromotion()
+		require.False(t, f.a.getPermission().Serve, "isEmptied=%v", isEmptied)
+		f.requireNeverServes(f.a, f.b)
+		f.requireRejoin(f.b, f.a)
+	}
+}
+
+func TestRenewalDefeatsPromotion(t *testing.T) {
 	f := newDegradedFixture(t)
-	f.b.forcePromotion()
-	f.run(2*time.Second, f.b)
-	f.witness.Lease.RenewedAt++
-	f.run(2*time.Second, f.b)
-	require.False(t, f.b.getPermission().Serve)
-	f.run(WitnessLeaseDuration+2*time.Second, f.b)
-	require.True(t, f.b.getPermission().Serve && f.b.HoldsWitnessLease())
+	require.NoError(t, f.b.BeginPromotion(f.now))
+	swap := f.b.awaitNewRecord()
+	f.run(2*time.Second, f.a)
+	f.applySwap(swap)
+	f.run(2*time.Second, f.a, f.b)
+	require.ErrorContains(t, f.b.CheckPromotion(f.now), "node a serves alone")
+	require.True(t, f.a.getPermission().Serve && !f.witness.Record.IsForced)
 }
 
 func TestOnlyReadsRuleOutOtherServer(t *testing.T) {
@@ -187,15 +130,124 @@ func TestOnlyReadsRuleOutOtherServer(t *testing.T) {
 	f.run(time.Second, f.b)
 	since := f.now
 	f.now += time.Minute
-	require.False(t, f.b.HasRuledOutOtherServer(since, f.now), "no read has ended")
-
+	require.False(t, f.b.hasRuledOutOtherServer(since), "no read has ended")
 	f.run(2*time.Second, f.a)
 	f.run(WitnessLeaseDuration, f.b)
-	require.False(t, f.b.HasRuledOutOtherServer(since, f.now), "a holder with a slow witness may still renew")
-	f.runWithoutWitness(WitnessLeaseDuration, f.b)
-	require.False(t, f.b.HasRuledOutOtherServer(since, f.now), "a lease from before the outage may still be valid")
-	f.runWithoutWitness(2*time.Second, f.b)
-	require.True(t, f.b.HasRuledOutOtherServer(since, f.now))
+	require.False(t, f.b.hasRuledOutOtherServer(since), "a holder with a slow witness may still renew")
+	f.runWithoutWitness(2*WitnessLeaseDuration, f.b)
+	require.False(t, f.b.hasRuledOutOtherServer(since), "failed reads show nothing")
 	f.run(2*time.Second, f.b)
-	require.True(t, f.b.HasRuledOutOtherServer(since, f.now))
+	require.True(t, f.b.hasRuledOutOtherServer(since))
+}
+
+func TestInterruptedPromotionServesOnlyOnceRepeated(t *testing.T) {
+	interruptions := map[string]func(*testNode) *testNode{
+		"timeout": func(n *testNode) *testNode { n.EndPromotion(); return n },
+		"crash":   (*testNode).restart,
+		"reboot":  (*testNode).clone,
+	}
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			runForEachOrder(t, func(f *fixture, n, other *testNode) {
+				require.NoError(f, n.BeginPromotion(f.now))
+				swap := n.awaitNewRecord()
+				n = interrupt(n)
+				f.applySwap(swap)
+				f.requireNeverServes(n, other)
+				require.Contains(f, n.joinProblems(), "repeat `twindisk promote --force`")
+				require.False(f, n.state.MayBeRolledBack())
+				n.forcePromotion()
+				f.requireRejoin(n, other)
+			})
+		})
+	}
+}
+
+// The terms of the two promotions have either order if the witness is emptied between them.
+func TestLaterPromotionPrevails(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		for _, earlierCount := range []int{1, 2} {
+			runForEachOrder(t, func(f *fixture, earlier, later *testNode) {
+				for range earlierCount {
+					earlier.forcePromotion()
+				}
+				if isEmptied {
+					f.restoreWitness(Snapshot{})
+				}
+				later.forcePromotion()
+				earlier = earlier.restart()
+				_, err := f.connect(earlier, later)
+				require.ErrorIs(f, err, errRivalPromotions)
+				require.Error(f, earlier.DiscardLocalWrites())
+				later.Adopt(earlier.stored.Record, f.now) // A heartbeat has the stored record, which may be behind.
+				f.requireNeverServes(earlier, later)
+				require.True(f, later.getPermission().Serve)
+				f.requireRejoin(later, earlier)
+			})
+		}
+	}
+}
+
+// The witness is restored to the earlier promotion, whose term is the higher one.
+func TestUnconfirmedPromotionReplacesNoOther(t *testing.T) {
+	runForEachOrder(t, func(f *fixture, earlier, later *testNode) {
+		earlier.forcePromotion()
+		earlier.forcePromotion()
+		backup := f.witness
+		f.restoreWitness(Snapshot{})
+		later.forcePromotion()
+		f.restoreWitness(backup)
+		f.requireNeverServes(earlier, later)
+		require.True(f, later.getPermission().Serve)
+	})
+}
+
+func TestPromotionsAtTwoWitnessesStopWhenTheyMeet(t *testing.T) {
+	runForEachOrder(t, func(f *fixture, kept, other *testNode) {
+		other.forcePromotion()
+		firstWitness := f.witness
+		f.restoreWitness(Snapshot{})
+		kept.forcePromotion()
+		secondWitness := f.witness
+		f.witness = firstWitness
+		f.run(2*time.Second, other)
+		f.witness = secondWitness
+		require.True(f, kept.getPermission().Serve && other.getPermission().Serve)
+		_, err := f.connect(kept, other)
+		require.ErrorIs(f, err, errRivalPromotions)
+		f.requireNeverServes(kept, other)
+		require.Equal(f, []ReplicaState{Diverged, Diverged}, []ReplicaState{kept.GetReplicaState(), other.GetReplicaState()})
+		kept.forcePromotion()
+		f.run(2*time.Second, kept, other)
+		f.requireRejoin(kept, other)
+	})
+}
+
+func TestNodeWithoutRecordDivergesFromPromotedPeer(t *testing.T) {
+	runForEachOrder(t, func(f *fixture, promoted, other *testNode) {
+		promoted.forcePromotion()
+		other = f.start(other.config.Self, State{Disk: "replacement"}, VolatileState{})
+		f.run(2*time.Second, promoted, other)
+		f.requireRejoin(promoted, other)
+	})
+}
+
+// Release 0.4.0 has stored these states.
+func TestStoredPromotionOfFormat4(t *testing.T) {
+	var unexamined State
+	require.NoError(t, json.Unmarshal([]byte(`{"defect":"inconsistent","has_unexamined_images":true}`), &unexamined))
+	require.Equal(t, Diverged, unexamined.Defect)
+
+	f := newFixture(t)
+	unwritten := f.b.stored
+	require.NoError(t, json.Unmarshal([]byte(`{"disk":"disk-b","is_contested":true,"history":{"promoted_at":5},
+		"record":{"pair_id":"disk-a","term":1048579,"primary":"b","degraded":true,"disks":["disk-a","disk-b"],
+		"promotion_term":1048579,"forced_term":1048579,"is_forced":true,"forced_checkpoint":7}}`), &unwritten))
+	f.disconnect()
+	f.restoreWitness(f.witness)
+	promoted := f.start(block.NodeB, unwritten, VolatileState{})
+	f.requireNeverServes(promoted)
+	require.Contains(t, promoted.joinProblems(), "promote --force")
+	promoted.forcePromotion()
+	f.requireRejoin(promoted, f.a)
 }

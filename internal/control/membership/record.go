@@ -28,10 +28,8 @@ type Record struct {
 	PromotionTerm uint64 `json:"promotion_term"`
 	// ForcedTerm is the term of the latest forced promotion, or 0.
 	ForcedTerm uint64 `json:"forced_term"`
-	// IsForced lasts from a forced promotion until the peer has rejoined. ForcedCheckpoint is the
-	// checkpoint that the promoted disk had reached, or 0 if that disk was known to lack writes.
-	IsForced         bool   `json:"is_forced,omitzero"`
-	ForcedCheckpoint uint64 `json:"forced_checkpoint,omitzero"`
+	// IsForced lasts from a forced promotion until the peer has rejoined.
+	IsForced bool `json:"is_forced,omitzero"`
 	// Incarnation is the witness incarnation in which the record was written, or empty.
 	Incarnation string `json:"incarnation"`
 }
@@ -46,7 +44,5 @@ func (r *Record) grantsLease(instance Instance) bool {
 	return r.Degraded && r.Instances[r.Primary] == instance
 }
 
-// isUnwrittenForcedPromotion reports a record that an operator has created and no witness has held.
-func (r *Record) isUnwrittenForcedPromotion() bool {
-	return r.Term > 0 && r.Term == r.ForcedTerm && r.Incarnation == ""
-}
+// promotes reports that node was promoted by force, and that its peer has not finished its rejoin.
+func (r *Record) promotes(node block.NodeID) bool { return r.IsForced && r.Primary == node }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"slices"
 
 	"twindisk/internal/base/faultpoint"
@@ -94,7 +95,7 @@ func (m *Machine) ReportUnmirroredWrites() { m.hasUnmirroredWrites = true }
 // ReportLogRollback reports that a volume's log was opened below a position that the peer knows it to have synced. The State may be as old.
 func (m *Machine) ReportLogRollback() {
 	switch {
-	case m.state.Record.IsForced && m.IsPrimary():
+	case m.IsPromoted():
 	case m.state.Record.Degraded && m.IsPrimary():
 		m.markRolledBack() // The writes that it serves alone would raise the position before a merge compares it.
 	default:
@@ -131,9 +132,7 @@ func (m *Machine) RequireResync() {
 // BecomeTarget precedes the first write of a resync to a node that is no authority. If
 // its disk was rolled back, each volume durably awaits a full comparison by now.
 func (m *Machine) BecomeTarget() {
-	m.state.ForgottenTerm, m.state.HasUnexaminedImages = 0, false
-	// At a rejoin, only the returning volumes record the rollback.
-	m.state.IsRolledBack = m.state.IsRolledBack && (m.state.Defect == Diverged || m.state.Record.IsForced)
+	m.state.ForgottenTerm, m.state.IsRolledBack = 0, false
 	if m.state.Defect != Diverged && !faultpoint.IsActive("skip-inconsistent-mark") {
 		m.RevokeUpToDate()
 		if m.state.Defect != NoDefect || !m.isBeingReadmitted() {
@@ -148,16 +147,16 @@ func (m *Machine) isBeingReadmitted() bool {
 	return m.session != nil && m.session.peerHello.State.Pending == Rejoin && m.session.peerHello.State.ProposedPeer == m.volatile.Instance
 }
 
-// ReportKeptImage reports that a node with State.HasUnexaminedImages has found data of a volume, which may hold writes that the primary lacks.
-func (m *Machine) ReportKeptImage() {
-	m.markDefect(Diverged)
-	m.session = nil
-}
-
-// DiscardLocalWrites lets a diverged node become a resync target, also if it has yet to examine its images.
-func (m *Machine) DiscardLocalWrites() {
-	m.state.HasUnexaminedImages = false
+// DiscardLocalWrites lets a diverged node become a resync target.
+func (m *Machine) DiscardLocalWrites() error {
+	// A node that learns of the promotion only after the command would still need it.
+	hasLearned := m.state.Defect == Diverged || m.session != nil || m.state.Record.IsForced
+	if !hasLearned || m.IsPromoted() && m.session == nil {
+		return errors.New("this node has not learned that its peer is the primary: " +
+			"let the peer serve and reach this node, then repeat the command")
+	}
 	if m.state.Defect == Diverged {
 		m.state.Defect = Outdated
 	}
+	return nil
 }

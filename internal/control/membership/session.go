@@ -85,8 +85,7 @@ func (m *Machine) getCatchUpTimeout() time.Duration {
 
 // StartTimeouts reports that the new process has begun to look for its peer.
 func (m *Machine) StartTimeouts(now time.Duration) {
-	m.peer.contactAt, m.peer.firstTimeoutAt, m.promotion.watchedSince = now, now+startupTimeout, now
-	m.interruptPromotion(now)
+	m.peer.contactAt, m.peer.firstTimeoutAt = now, now+startupTimeout
 }
 
 // Connect starts a session from the hellos that the nodes exchanged.
@@ -128,7 +127,10 @@ func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 	if own.Term > 0 && other.Term > 0 && own.PairID != other.PairID {
 		return fmt.Errorf("the peer's disk belongs to pair ID %s and this one to %s: empty the data directory of the node that is foreign", other.PairID, own.PairID)
 	}
-	if err := m.orderPromotions(&sent, &peer); err != nil {
+	if m.HasSentPromotion() {
+		return errors.New("this node is being promoted by force")
+	}
+	if err := m.checkRivalPromotion(&sent, &peer); err != nil {
 		return err
 	}
 	m.Adopt(other, now)
@@ -139,7 +141,7 @@ func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 	}
 	current, known := m.GetHello(), sent.State.PeerCheckpoint
 	current.State.Checkpoint = sent.State.Checkpoint // A node that serves alone keeps counting.
-	current.IsServing, current.History, current.State.History = sent.IsServing, sent.History, sent.State.History
+	current.IsServing = sent.IsServing
 	isPeerRolledBack := known.Disk == peer.State.Disk && known.Number > peer.State.Checkpoint
 	if current != sent || own.Term != other.Term || isPeerRolledBack {
 		return ErrRetry
@@ -205,7 +207,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
 	m.session.isSynced, m.requiresResync, m.hasUnmirroredWrites, m.state.Defect = true, false, false, NoDefect
-	m.state.Format1, m.state.IsContested, m.state.IsRolledBack = Format1Evidence{}, false, false
+	m.state.Format1, m.state.IsRolledBack = Format1Evidence{}, false
 	m.becomeUpToDate()
 }
 

@@ -62,9 +62,6 @@ type proposal struct {
 // Next returns the next action. The caller calls it after every event, and periodically.
 func (m *Machine) Next(now time.Duration) Action {
 	m.steppedAt = now
-	m.DetectPause(now)
-	m.recordService(now)
-	m.watchPromotion(now)
 	if m.exclusion == awaitingPeerLease && m.HasPeerLeaseExpired(now) {
 		m.exclusion = syncing
 		return Action{Kind: SyncVolumes}
@@ -89,6 +86,8 @@ func (m *Machine) chooseAction(now time.Duration) Action {
 		(m.needsConfirmation(now) || !m.isUnconfirmed() && (m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin()))
 	interval := defaultPollInterval
 	switch {
+	case m.mayProposePromotion(now) && isUsable && age < decisionPollInterval:
+		return m.proposePromotion(now)
 	case needsSwap && isUsable && m.needsExclusion(now) && view.snapshotCalledAt < m.peer.failureReportedAt:
 		return Action{Kind: ReadWitness} // The witness may have stopped just before the peer.
 	case needsSwap && isUsable && age < decisionPollInterval:
@@ -97,7 +96,7 @@ func (m *Machine) chooseAction(now time.Duration) Action {
 			return action
 		}
 		return m.renewLease(now)
-	case needsSwap || m.needsRenewal(now) && !isUsable:
+	case needsSwap || m.mayProposePromotion(now) || m.needsRenewal(now) && !isUsable:
 		interval = decisionPollInterval
 	case m.needsRenewal(now):
 		return m.renewLease(now)
@@ -148,15 +147,8 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	action := Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: state.Record, Lease: m.witness.Lease}
 	action.Next.Term, action.Next.Incarnation = state.ProposedTerm, m.witness.Incarnation
 	apply(&action.Next)
-	if m.mustOutrankPeer() && action.Next.Degraded {
-		action.Next.IsForced = true // The peer has served under its promotion, and may have volumes of its own.
-	}
 	if action.Next.grantsLease(m.volatile.Instance) {
 		action.Lease = m.newLease(now)
-	}
-	if m.promotion.mayReplaceLease {
-		// A comparison of the lease would lose against each renewal if the witness is slow.
-		action.Expected.MatchesAnyLease, action.Lease.HasReplacedLease = !faultpoint.IsActive("promotion-compares-lease"), true
 	}
 	return action
 }
@@ -164,7 +156,7 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 // reserveTerm puts ProposedTerm at least step above every term that either node has seen or proposed, and so
 // above every record of theirs that a restored witness could show.
 func (m *Machine) reserveTerm(step uint64) {
-	highestTerm, requiredTerm := max(m.state.Record.Term, m.promotion.rivalTerm), uint64(0)
+	highestTerm, requiredTerm := m.state.Record.Term, uint64(0)
 	if m.session != nil {
 		highestTerm, requiredTerm = max(highestTerm, m.session.peerHello.State.ProposedTerm), m.session.requiredTerm
 	}
@@ -173,10 +165,14 @@ func (m *Machine) reserveTerm(step uint64) {
 		m.state.ProposedTerm = max(max(highestTerm, m.state.ProposedTerm)+step, requiredTerm)
 		m.proposal.base, m.proposal.incarnation = m.state.Record, m.witness.Incarnation
 		m.state.Checkpoint++ // The swap publishes it, which exposes every earlier backup.
-		if proposers := m.state.Proposers[:]; proposers[0] != m.volatile.Instance {
-			copy(proposers[1:], proposers)
-			proposers[0] = m.volatile.Instance
-		}
+		m.recordProposer()
+	}
+}
+
+func (m *Machine) recordProposer() {
+	if proposers := m.state.Proposers[:]; proposers[0] != m.volatile.Instance {
+		copy(proposers[1:], proposers)
+		proposers[0] = m.volatile.Instance
 	}
 }
 
@@ -198,7 +194,7 @@ func (m *Machine) applyPending(next *Record) {
 	case pending == Rejoin && m.needsRejoin():
 		peer := &m.session.peerHello
 		next.Degraded, next.Disks[peer.Node], next.Instances[peer.Node] = false, peer.State.Disk, peer.Instance
-		next.IsForced, next.ForcedCheckpoint, next.Hosts = false, 0, m.getHosts(peer)
+		next.IsForced, next.Hosts = false, m.getHosts(peer)
 	case pending == Handover && !m.proposal.isSent:
 		next.Primary, next.PromotionTerm = self.Peer(), next.Term
 	}
@@ -212,7 +208,7 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 	switch {
 	case own.Term == 0:
 		return m.witness.Record.Term == 0 && m.peer.blankHello != nil && m.config.Self == block.NodeA
-	case !m.IsPrimary() || m.witness.Incarnation == "" || m.isWitnessRecordForeign() || m.mustAwaitLeaseExpiry(now) || m.mustDelayPromotion():
+	case !m.IsPrimary() || m.witness.Incarnation == "" || m.isWitnessRecordForeign() || m.mustAwaitLeaseExpiry(now):
 		return false
 	case m.describeDoubt(now) != "":
 		return false
@@ -220,10 +216,9 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 		return true
 	case m.IsConfirmed():
 		// A rebooted node that is listed alone acquires the lease.
-		return own.Degraded && (!m.isInstanceListed() || m.mustOutrankPeer()) && m.isListed() && m.state.Defect == NoDefect && m.state.Pending == NoSwap
+		return own.Degraded && !m.isInstanceListed() && m.isListed() && m.state.Defect == NoDefect && m.state.Pending == NoSwap
 	}
 	return m.hasPeerLease(now) || m.mayConfirmAlone(now) && !faultpoint.IsActive("sole-node-never-confirms") ||
-		own.isUnwrittenForcedPromotion() && m.state.Defect == NoDefect ||
 		own.Degraded && faultpoint.IsActive("confirm-alone-after-reboot")
 }
 
@@ -232,7 +227,7 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 func (m *Machine) needsRecordRestored() bool {
 	own, view := &m.state.Record, &m.witness
 	return m.volatile.HasHeldLease && view.Record.Term < own.Term && own.Incarnation != view.Incarnation && !view.isRecordConfirmed() &&
-		!m.isWitnessRecordForeign() && !own.isUnwrittenForcedPromotion()
+		!m.isWitnessRecordForeign()
 }
 
 func (m *Machine) applyConfirmation(next *Record) {

@@ -119,26 +119,6 @@ func TestUnlistedPeerDiskPreventsServing(t *testing.T) {
 	require.False(t, f.a.getPermission().Serve)
 }
 
-// Node a yields to b's later promotion while its own is on its way to the witness.
-func TestLateSwapRevivesNoPromotionThatHasYielded(t *testing.T) {
-	f := newFixture(t)
-	f.disconnect()
-	f.a.ForcePromotion(true, f.now)
-	f.a.observe()
-	f.a.reserveTerm(1)
-	f.a = f.start(block.NodeA, f.a.state, f.a.volatile) // A second reservation puts a's swap above b's record.
-	swap := f.a.awaitNewRecord()
-	f.now += RenewalTimeout
-	f.b.ForcePromotion(true, f.now)
-	_, err := f.connect(f.a, f.b)
-	require.ErrorContains(t, err, "rejoin --discard-local-writes")
-	require.Equal(t, Diverged, f.a.GetReplicaState())
-	f.applySwap(swap)
-	f.requireNeverServes(f.a, f.b)
-	require.Equal(t, []ReplicaState{Diverged, UpToDate}, []ReplicaState{f.a.GetReplicaState(), f.b.GetReplicaState()})
-	require.True(t, f.b.getPermission().Serve && f.b.HoldsWitnessLease())
-}
-
 func TestLeaseIsRenewedWhileRejoinAwaitsStore(t *testing.T) {
 	f := newDegradedFixture(t)
 	f.resync(f.a, f.b)

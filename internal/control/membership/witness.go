@@ -24,10 +24,6 @@ type Lease struct {
 	RenewedAt  time.Duration `json:"renewed_at"`
 	Checkpoint Checkpoint    `json:"checkpoint"`
 	Position   LogPosition   `json:"position,omitzero"`
-	// History is the holder's. It is zero after a release.
-	History History `json:"history,omitzero"`
-	// HasReplacedLease means that the holder's forced promotion has replaced a lease that may still be valid.
-	HasReplacedLease bool `json:"has_replaced_lease,omitzero"`
 }
 
 // Snapshot is one linearizable read of a pair's keys at the witness.
@@ -45,8 +41,6 @@ type Snapshot struct {
 	// ServingReports holds when each node published its latest status, in Unix milliseconds on its own clock.
 	// It is 0 if that status is missing, or says that the node does not serve.
 	ServingReports [2]int64
-	// MatchesAnyLease is set only in the argument of Witness.Swap, which then does not compare the lease.
-	MatchesAnyLease bool
 }
 
 // HasConfirmedRecord reports that the witness has lost nothing since Record was written.
@@ -56,7 +50,7 @@ func (s *Snapshot) HasConfirmedRecord() bool {
 
 // Matches reports that a swap which expects expected takes effect on s.
 func (s *Snapshot) Matches(expected *Snapshot) bool {
-	return s.Incarnation == expected.Incarnation && s.Record == expected.Record && (s.Lease == expected.Lease || expected.MatchesAnyLease)
+	return s.Incarnation == expected.Incarnation && s.Record == expected.Record && s.Lease == expected.Lease
 }
 
 // The errors of a Witness.Swap that cannot take effect after it has returned.
@@ -104,11 +98,8 @@ type witnessView struct {
 	// leaseWrite and reportWrites date Lease and ServingReports.
 	leaseWrite   writeTime
 	reportWrites [2]writeTime
-	// previousLeaseWrite dates the lease that Lease has replaced in the same incarnation.
-	previousLeaseWrite writeTime
-	// failureCount counts the latest consecutive calls that have failed, and firstFailedAt is when the first of them ended.
-	failureCount  int
-	firstFailedAt time.Duration
+	// failureCount counts the latest consecutive calls that have failed.
+	failureCount int
 }
 
 // writeTime means that a value was written after writtenAfter, which is 0 for the first one seen, and before seenAt.
@@ -120,17 +111,10 @@ func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
 	}
 	v.isBusy, v.isCurrent, v.isReachable, v.answeredAt = false, true, err == nil, now
 	if err != nil {
-		if v.failureCount++; v.failureCount == 1 {
-			v.firstFailedAt = now
-		}
+		v.failureCount++
 		return
 	}
 	v.failureCount = 0
-	if snapshot.Incarnation != v.Incarnation {
-		v.previousLeaseWrite = writeTime{}
-	} else if snapshot.Lease != v.Lease {
-		v.previousLeaseWrite = v.leaseWrite
-	}
 	dateWrite := func(write *writeTime, hasChanged bool) {
 		if snapshot.Incarnation != v.Incarnation {
 			*write = writeTime{seenAt: now}
@@ -160,9 +144,8 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if ownTerm := m.state.Record.Term; max(snapshot.Record.Term, m.witness.termAtCall) < ownTerm {
 		m.witness.isCurrent = false // The peer has brought a record that may have been written after this read.
 	}
-	if !m.mustKeepPromotion(&snapshot.Record) {
-		m.Adopt(snapshot.Record, now)
-	}
+	m.adoptConfirmedRival(now)
+	m.Adopt(snapshot.Record, now)
 	m.detectRollback(snapshot.Checkpoints[m.config.Self])
 	if !faultpoint.IsActive("ignore-lease-checkpoint") {
 		m.detectRollback(snapshot.Lease.Checkpoint)
@@ -173,7 +156,6 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if m.IsConfirmed() {
 		m.state.ConfirmedTerm, m.state.ForgottenTerm, m.volatile.HasSeenConfirmedRecord = m.state.Record.Term, 0, true
 	}
-	m.observeReplacedLease(now)
 	m.observeLease(now)
 }
 

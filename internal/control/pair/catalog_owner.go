@@ -24,20 +24,10 @@ func (p *Pair) newCatalog() *catalog.Catalog {
 
 func (o catalogOwner) StoreSuperblock(t *task.Task) error { return o.pair.awaitStored(t) }
 func (o catalogOwner) GetTerm() uint64                    { return o.pair.machine.GetState().Record.Term }
-func (o catalogOwner) IsPromoted() bool                   { return o.pair.isPromoted() }
 func (o catalogOwner) GetConnection() *peer.Connection    { return o.pair.getConnection() }
 
 func (o catalogOwner) GetRecord() (record membership.Record, holdsLease bool) {
 	return o.pair.machine.GetState().Record, o.pair.machine.HoldsWitnessLease()
-}
-
-func (o catalogOwner) HasUnexaminedImages() bool {
-	return o.pair.machine.GetState().HasUnexaminedImages
-}
-
-func (o catalogOwner) RequireRejoin() {
-	o.pair.machine.ReportKeptImage()
-	o.pair.step()
 }
 
 // FinishChange links a new volume. Its checkpoint makes a disk with an earlier catalog recognizable as old.

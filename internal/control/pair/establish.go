@@ -74,7 +74,7 @@ func (p *Pair) startMirroring(s *session) {
 // linkVolumes connects each volume that has no link in this session. The caller holds catalogLock.
 func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn == s })
-	own, err := p.beginMerges(t, s, volumes, nil)
+	own, err := p.beginMerges(t, s, volumes)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,6 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		merge := replication.Merge{
 			Evidence:        p.collectEvidence(s, ownSummary, peerSummary),
 			PeerDifferences: &peerSummary.Differences, PeerMarked: &peerSummary.Marked, PeerRecorded: &peerSummary.Recorded,
-			IsSourceLost: isSourceLost(ownSummary, peerSummary),
 		}
 		v.linkedIn = s
 		// An offline image cannot be compared. That keeps the pair from being in sync only if either node may lack a write.
@@ -117,7 +116,7 @@ func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summari
 		return nil, err
 	}
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { _, isListed := other[v.entry.ID]; return !isListed })
-	own, err := p.beginMerges(t, s, volumes, other)
+	own, err := p.beginMerges(t, s, volumes)
 	if err != nil {
 		return nil, err
 	}
@@ -157,31 +156,15 @@ func (p *Pair) collectSummaries(t *task.Task, s *session, volumes []*volume, ste
 	})
 }
 
-// beginMerges returns the summaries of volumes. On the secondary, other holds those of the primary.
-func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume, other summaries) (summaries, error) {
+// beginMerges returns the summaries of volumes.
+func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summaries, error) {
 	p.startPositions = nil
 	state := p.machine.GetState()
-	entries := map[*volume]catalog.Entry{} // A volume's loop must not read its entry.
-	for _, v := range volumes {
-		entries[v] = v.entry
-	}
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (_ replica.Summary, err error) {
 		switch {
 		case state.Defect != membership.Outdated || faultpoint.IsActive("rolled-back-disk-keeps-volumes"):
-		case state.Record.IsForced:
-			summary := other[entries[v].ID]
-			if summary.IsOutdated && !v.Replica.GetHealth().IsRestored && !state.IsRolledBack {
-				// The promoted node takes this volume from here, so none of its writes is discarded.
-				v.Replica.ConfirmLog()
-				_ = v.Replica.CompleteImage(t) // BeginMerge tries again.
-			} else if state.Record.Primary != p.options.Self {
-				v.Replica.PreferImageAtRejoin(t)
-			}
-			if state.IsRolledBack && summary.IsOutdated {
-				err = p.recordRollback(t, v, entries[v], &summary)
-			}
-			// Its checksums stay valid for a volume that the promoted node has never had. An incomplete copy stays one, so it is no source.
-			if err == nil && !v.Replica.IsIncomplete() {
+		case state.Record.IsForced && !state.IsRolledBack: // The node discards its writes, and has lost none.
+			if v.Replica.PreferImageAtRejoin(t); !v.Replica.IsIncomplete() {
 				err = v.Replica.MarkAll(t, blockset.Restored)
 			}
 		default:
@@ -196,9 +179,6 @@ func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume, other su
 		return nil, err
 	}
 	return own, s.Run(t, func(t *task.Task) error {
-		if state.IsRolledBack && state.Record.IsForced {
-			p.reporter.AwaitStored(t) // After BecomeTarget, no process would repeat the reports of recordRollback.
-		}
 		if !s.plan.IsAuthority[p.options.Self] && !s.IsReady() {
 			p.machine.BecomeTarget()
 		}
@@ -216,26 +196,19 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		entries[v] = v.entry
 	}
 	record, isPrimary := p.machine.GetState().Record, p.machine.IsPrimary()
-	isForced := record.IsForced
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (replica.Summary, error) {
 		entry := entries[v]
 		summary := other[entry.ID]
-		if isForced && isPrimary {
+		if record.IsForced && isPrimary {
 			summary.PeerSync = 0 // The operator has accepted that this node lacks writes.
-			if err := p.discardSupersededCopy(t, v, entry, &summary); err != nil {
-				return replica.Summary{}, err
-			}
 		}
 		if record.Degraded {
 			summary.HasLostRecords = false // A primary that is listed alone commits each record first, so no write is unlisted.
 		}
 		own, err := v.JoinPeer(t, summary, getEraStart(entry.ID))
-		switch hasPeerSource := s.plan.IsAuthority[p.options.Self.Peer()] && !summary.IsOutdated; {
-		case err != nil || !own.IsOutdated || hasPeerSource:
-		case entry.ReadySize == 0 && s.plan.IsAuthority[p.options.Self]:
+		hasPeerSource := s.plan.IsAuthority[p.options.Self.Peer()] && !summary.IsOutdated
+		if err == nil && own.IsOutdated && !hasPeerSource && entry.ReadySize == 0 && s.plan.IsAuthority[p.options.Self] {
 			return v.AcceptOutdatedContent(t) // No guest has used the volume, so it lacks no write.
-		case isForced && !isPrimary && !own.IsIncomplete():
-			return p.offerOutdatedCopy(t, v, entry, &summary)
 		}
 		return own, err
 	})
@@ -245,9 +218,6 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 	}
 	for _, v := range volumes {
 		ownSummary, peerSummary := own[v.entry.ID], other[v.entry.ID]
-		if isForced && (isPrimary && isSourceLost(ownSummary, peerSummary) || !isPrimary && isSourceLost(peerSummary, ownSummary)) {
-			continue // The disk from which the volume was returning is lost. The resync rejects the blocks that no node has.
-		}
 		evidence := p.collectEvidence(s, ownSummary, peerSummary)
 		if v.entry.ReadySize > 0 && (!evidence[recovery.Local].IsListed || ownSummary.IsOutdated) && (!evidence[recovery.Peer].IsListed || peerSummary.IsOutdated) {
 			if s.plan.IsAuthority[p.options.Self] {
@@ -263,17 +233,16 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 func (p *Pair) collectEvidence(s *session, own, other replica.Summary) (evidence [2]recovery.VolumeEvidence) {
 	record, summaries := p.machine.GetState().Record, [2]replica.Summary{own, other}
 	for side, node := range []block.NodeID{p.options.Self, p.options.Self.Peer()} {
-		// A forcibly promoted node that has never had the volume takes it from its peer.
-		isDiverged := record.IsForced && node != record.Primary
-		evidence[side] = summaries[side].GetEvidence(s.plan.IsAuthority[node] || isDiverged && summaries[1-side].IsOutdated)
-		evidence[side].IsDiverged, evidence[side].HasServedAlone = isDiverged, record.Degraded && node == record.Primary
+		evidence[side] = summaries[side].GetEvidence(s.plan.IsAuthority[node])
+		evidence[side].IsDiverged = record.IsForced && node != record.Primary
+		evidence[side].HasServedAlone = record.Degraded && node == record.Primary
 	}
 	return evidence
 }
 
-// getHealth returns the worst health of the volumes that guests may have used. A returning volume concerns no other.
+// getHealth returns the worst health of the volumes that guests may have used. One that is offline after a promotion concerns no other.
 func (p *Pair) getHealth(t *task.Task) (worst replica.Health) {
-	isPromoted := p.isPromoted()
+	isPromoted := p.machine.IsPromoted()
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
 		var health replica.Health
 		_ = p.runOnVolume(t, v, func(*task.Task) error {

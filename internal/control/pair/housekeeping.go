@@ -131,6 +131,9 @@ func (p *Pair) runHousekeeping(t *task.Task) {
 func (p *Pair) runRetries(t *task.Task) {
 	for p.sleep(t, checkpointInterval) {
 		s := p.session
+		if s != nil && s.comparedState != nil {
+			s = nil
+		}
 		if !p.policy.Serve || s != nil && !p.machine.IsInSync() {
 			continue
 		}

@@ -26,13 +26,10 @@ const (
 	drainTimeout = 3 * time.Second
 	// revisionRegionSize holds one metadata.Superblock.Revision.
 	revisionRegionSize = 8
-	// promotionRegionSize holds one membership.VolatileState.PromotionHeldAt.
-	promotionRegionSize = 8
 )
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
 func (p *Pair) Start(t *task.Task) error {
-	p.restart.resetProgress(p.Now())
 	p.endQuickStart = sync.OnceFunc(p.connector.AnnounceProgress(t))
 	defer func() {
 		p.endQuickStart()
@@ -47,12 +44,6 @@ func (p *Pair) Start(t *task.Task) error {
 	p.applyHealth(t)
 	p.inspectLogs(t)
 	p.checkWriteHistory(t)
-	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
-		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
-	}
-	if p.restart.hasStalled(p.Now()) {
-		p.machine.ReportStalledStart()
-	}
 	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
@@ -68,11 +59,10 @@ func (p *Pair) isStarting() bool { return p.endQuickStart != nil }
 
 // openStore loads the node's own state and its group log.
 func (p *Pair) openStore(t *task.Task) error {
-	startedAt := p.Now()
 	if err := p.loadMetadata(t); err != nil {
 		return err
 	}
-	if err := p.startMembership(t, startedAt); err != nil {
+	if err := p.startMembership(t); err != nil {
 		return err
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
@@ -100,7 +90,7 @@ func (p *Pair) openVolumes(t *task.Task) error {
 	return nil
 }
 
-func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
+func (p *Pair) startMembership(t *task.Task) error {
 	options := &p.options
 	var files membership.FileIDs
 	err := t.Offload(func() (err error) {
@@ -114,9 +104,6 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 			p.history.region, err = options.Volatile.Map("write-history", 1)
 		}
 		if err == nil {
-			p.promotionRegion, err = options.Volatile.Map("membership-promotion", promotionRegionSize)
-		}
-		if err == nil {
 			p.takeoverRegion, err = options.Volatile.Map("takeover-timeout", takeoverRegionSize)
 		}
 		return err
@@ -125,13 +112,12 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 		return err
 	}
 	config := membership.Config{
-		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files, HasVolumes: p.catalog.HasStoredVolumes(),
-		PeerAddress: options.PeerAddress, BootTime: time.Duration(options.WallClock().UnixNano()) - p.Now(), LoadDuration: p.Now() - startedAt,
-		HardwareID: options.HardwareID, PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
+		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files,
+		PeerAddress: options.PeerAddress, HardwareID: options.HardwareID,
+		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}
 	volatile := p.volatileRegion.Load(p.stored.Membership.Disk)
 	volatile.LastPeer, volatile.PeerCheckpoint = p.peerRegion.Load()
-	volatile.PromotionHeldAt = time.Duration(binary.NativeEndian.Uint64(p.promotionRegion)) //nolint:gosec // It was stored from a Duration.
 	// Without an instance, the region is empty or belongs to another store. An earlier twindisk stores no revision.
 	revision := binary.NativeEndian.Uint64(p.revisionRegion)
 	if volatile.Instance != 0 && p.stored.Revision != 0 && p.stored.Revision < revision {
@@ -141,11 +127,6 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 	p.machine = membership.New(config, p.stored.Membership, volatile, p.Now())
 	p.machine.SetMinTakeoverTimeout(p.loadPeerTakeoverTimeout())
 	return nil
-}
-
-// savePromotionTime lets the next process of this boot measure how long the node was down.
-func (p *Pair) savePromotionTime() {
-	binary.NativeEndian.PutUint64(p.promotionRegion, uint64(p.machine.GetVolatileState().PromotionHeldAt)) //nolint:gosec // It is not negative.
 }
 
 // saveRevision lets the next process of this boot recognize any earlier superblock.
@@ -245,23 +226,11 @@ func (p *Pair) handleStored(superblock metadata.Superblock) {
 		p.reportLostData("has found an earlier state of its data")
 		p.logger.Error("this node's disk is outdated, so every block will be compared with the peer's", "checkpoint", previous.Checkpoint, "expected_checkpoint", current.Checkpoint)
 	}
-	if current.Defect == membership.Diverged && (previous.Defect != membership.Diverged || current.IsRolledBack && !previous.IsRolledBack) {
-		p.reportDivergedWrites()
-	}
 }
 
 // isDiskReplaced reports that node was in sync with a disk other than that of state.
 func isDiskReplaced(state membership.State, node block.NodeID) bool {
 	return state.Record.Disks[node] != "" && state.Record.Disks[node] != state.Disk
-}
-
-// reportDivergedWrites reports the blocks that the primary may lack.
-func (p *Pair) reportDivergedWrites() {
-	// Metadata that was rolled back lists neither the later writes nor the peer's later checkpoints.
-	areDifferencesKnown := p.machine.IsForcedPeerIntact() && !p.machine.GetState().IsRolledBack
-	for _, v := range p.volumes {
-		v.Post(func() { v.ReportForcedPromotion(areDifferencesKnown) })
-	}
 }
 
 // awaitStored returns once the current membership state and catalog reference are durable.
@@ -329,8 +298,6 @@ func (p *Pair) Stop(t *task.Task) error {
 	if p.machine.MayWithdrawSentSwap() {
 		p.waitFor(t, membership.RefusalTimeout, func() bool { return !p.machine.MayWithdrawSentSwap() })
 	}
-	p.machine.DetectPause(p.Now())
-	p.restart.resetProgress(p.Now())
 	p.stopping = true
 	p.connector.Stop()
 	p.isCancelled.Store(true)
@@ -372,10 +339,5 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
-	err = errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
-	if !p.restart.hasStalled(p.Now()) {
-		p.machine.ExtendPromotion(p.Now())
-	}
-	p.savePromotionTime()
-	return err
+	return errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
 }

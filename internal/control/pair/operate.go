@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
@@ -18,8 +17,6 @@ const (
 	commandTimeout = 10 * time.Second
 	// confirmationTimeout is how long a switchover waits for the witness to show the current record.
 	confirmationTimeout = time.Second
-	// promotionWatchTimeout is how long a forced promotion waits for enough replies of the witness.
-	promotionWatchTimeout = 45 * time.Second
 )
 
 var errStarting = errors.New("this node is still starting: see `twindisk status`")
@@ -120,127 +117,6 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 	}
 	p.machine.BeginHandover()
 	return true, nil
-}
-
-// ForcePromote makes this node the sole primary, on the operator's word that the peer is down.
-// A node that already serves alone stores a promotion too, since the peer may hold an earlier one.
-func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
-	if p.isStarting() {
-		return errStarting
-	}
-	if err := p.checkPeerIsDown(t, operation); err != nil {
-		return err
-	}
-	if p.machine.GetState().Record.Term == 0 {
-		return membership.ErrNoRecord
-	}
-	isServing := p.policy.Serve
-	if isServing && (p.machine.HasSession() || faultpoint.IsActive("serving-node-stores-no-promotion")) {
-		return nil // A connected peer holds this node's record.
-	}
-	if err := p.lockCatalog(t, operation); err != nil {
-		return err
-	}
-	p.logger.Warn("forced promotion")
-	if s := p.session; s != nil {
-		s.Close(errMembershipChanged)
-	}
-	isIntact, err := p.acceptContent(t, isServing)
-	p.catalogLock.Unlock()
-	if err != nil {
-		return err
-	}
-	if p.machine.HasSession() {
-		return errors.New("the peer has just connected")
-	}
-	if isServing && !p.policy.Serve {
-		return errNotServing // Nothing has ruled out another server.
-	}
-	p.machine.ForcePromotion(isIntact, p.Now())
-	if err = p.awaitStored(t); err == nil {
-		err = p.awaitServing(t)
-	}
-	if err != nil {
-		return fmt.Errorf("the promotion is past cancelling, but: %w", err)
-	}
-	p.awaitExports(t)
-	return nil
-}
-
-// acceptContent makes the catalog and the volumes authorities as they are. It reports whether they hold everything that they once did.
-// Those of a node that isServing stay unchanged. The caller holds catalogLock.
-func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err error) {
-	isIntact = p.catalog.IsTrusted()
-	// A stale catalog may give such an image to an earlier volume of the same name.
-	if err := p.completeUnlistedImages(t, p.catalog.ListVolumeIDs(), p.getPromotionResolver()); err != nil {
-		p.logger.Error("cannot replay logged writes; the adoption of their image tries again", "error", err)
-	}
-	if err := p.catalog.ForceTrust(t); err != nil {
-		return false, err
-	}
-	health, state := p.getHealth(t), p.machine.GetState()
-	isRolledBack := state.MayBeRolledBack()
-	isIntact = isIntact && !health.IsOutdated && !health.IsRestored
-	if isServing {
-		return isIntact, nil
-	}
-	wasListedAlone := p.machine.IsPrimary() && p.machine.GetState().Record.Degraded
-	return isIntact, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		switch {
-		case !v.Replica.IsIncomplete():
-			return v.PrepareForcedPromotion(t, isRolledBack)
-		case isRolledBack && state.Defect != membership.Inconsistent: // Otherwise the copy may stem from the resync.
-			return v.Replica.MarkOutdated(t)
-		case wasListedAlone:
-			return nil // The copied blocks may hold acknowledged writes that are durable only here.
-		}
-		return v.MarkCopyProvisional(t)
-	})
-}
-
-// checkPeerIsDown watches the peer's connection and the witness for signs of life, unless this node serves.
-func (p *Pair) checkPeerIsDown(t *task.Task, operation admin.Operation) error {
-	startedAt := p.Now()
-	describeEvidence := func() string {
-		if faultpoint.IsActive("promote-beside-lease-holder") {
-			return ""
-		}
-		return p.machine.DescribeRunningServer(startedAt)
-	}
-	isDecided := func() bool {
-		return p.policy.Serve || p.machine.HasSession() || describeEvidence() != "" || operation.Err() != nil
-	}
-	hasEnded := p.waitFor(t, promotionWatchTimeout, func() bool { return isDecided() || p.stopping || p.machine.HasRuledOutOtherServer(startedAt, p.Now()) })
-	switch {
-	case operation.Err() != nil:
-		return admin.ErrCancelled
-	case p.stopping:
-		return errNotServing
-	case p.policy.Serve && (p.machine.HasSession() || describeEvidence() == ""):
-		return nil
-	case p.machine.HasSession():
-		return errors.New("the peer is connected, so it is not down: use `twindisk switchover`, or wait for the resync")
-	case describeEvidence() != "":
-		return fmt.Errorf("the other node is not down, so let the nodes connect, or stop it first: %s", describeEvidence())
-	case !hasEnded:
-		return fmt.Errorf("the witness's replies in %v do not show whether the other node is down: repeat the command", promotionWatchTimeout)
-	}
-	return nil
-}
-
-// DiscardLocalWrites lets this node rejoin after its peer's forced promotion.
-func (p *Pair) DiscardLocalWrites(t *task.Task) error {
-	if p.isStarting() {
-		return errStarting
-	}
-	// A node that learns of the promotion only after the command would still need it.
-	state := p.machine.GetState()
-	hasLearned := state.Defect == membership.Diverged || p.machine.HasSession() || state.Record.IsForced && !p.machine.IsPrimary()
-	if !hasLearned || state.IsContested && p.machine.IsPrimary() {
-		return errors.New("this node has not learned that its peer is the primary: let the peer serve and reach this node, then repeat the command")
-	}
-	p.machine.DiscardLocalWrites()
-	return p.awaitStored(t)
 }
 
 // ConfirmPair implements admin.Service.ConfirmPair.

@@ -122,11 +122,10 @@ type Pair struct {
 	shared  *replication.Shared
 	machine *membership.Machine
 	// The regions hold the machine's volatile state. They stay mapped until the process exits.
-	volatileRegion  membership.VolatileRegion
-	peerRegion      membership.PeerRegion
-	revisionRegion  []byte
-	promotionRegion []byte
-	takeoverRegion  []byte
+	volatileRegion membership.VolatileRegion
+	peerRegion     membership.PeerRegion
+	revisionRegion []byte
+	takeoverRegion []byte
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
@@ -166,8 +165,6 @@ type Pair struct {
 	policy      replication.Policy
 	// unwritableSince starts the I/O hold timeout. It is 0 while writes are served.
 	unwritableSince time.Duration
-	// standaloneSince starts that timeout for incomplete volumes. It is 0 unless the node serves without a connection.
-	standaloneSince time.Duration
 	// isPaused holds new requests during a switchover or a shutdown.
 	isPaused, isSwitching bool
 
@@ -187,6 +184,7 @@ type Pair struct {
 	imageChecker *verify.ImageChecker
 	scanPacer    *scan.Pacer
 	resync       resyncProgress
+	comparison   comparison
 }
 
 // New returns a pair that does nothing until Start.
@@ -219,6 +217,7 @@ func New(options Options) *Pair {
 	p.catalog = p.newCatalog()
 	p.registerHandlers()
 	p.registerHostHandlers()
+	p.registerRejoinHandlers()
 	p.createVerifier()
 	return p
 }
@@ -281,12 +280,11 @@ func (p *Pair) step() {
 	volatile := p.machine.GetVolatileState()
 	p.peerRegion.Store(volatile.LastPeer, volatile.PeerCheckpoint)
 	p.volatileRegion.Store(volatile)
-	p.savePromotionTime()
 	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
 	p.updateReplays()
 	p.updateWriteHistory(now)
 	p.applyPolicy(now)
-	if s := p.session; s != nil && s.IsAccepted() && !p.machine.HasSession() {
+	if s := p.session; s != nil && s.IsAccepted() && !p.mayContinue(s) {
 		s.Close(errMembershipChanged)
 	}
 	p.storeSuperblock()
@@ -315,12 +313,8 @@ func (p *Pair) applyPolicy(now time.Duration) {
 		// Nothing renews the lease any more, so a request that started now might wait for it forever.
 		policy.Serve, policy.IsStandalone = false, false
 	}
-	if !policy.IsStandalone || p.getConnection().IsReady() {
-		p.standaloneSince = 0
-	} else if p.standaloneSince == 0 {
-		p.standaloneSince = now
-	}
-	policy.IsPeerOverdue = p.standaloneSince != 0 && p.isPromoted() && now > p.standaloneSince+p.options.IOHoldTimeout
+	// The requests of the VMs from before a forced promotion must not complete after it.
+	policy.Refusing = policy.Refusing || p.machine.HasWonPromotion() && p.machine.GetState().Defect != membership.NoDefect
 	p.restart.isFinished = p.restart.isFinished || policy.Serve || !p.machine.IsPrimary()
 	if policy == p.policy {
 		return

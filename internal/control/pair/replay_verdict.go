@@ -67,8 +67,8 @@ func (p *Pair) updateReplays() {
 		if state.hasSentDivergence, resolve = true, writeUndisputed; state.wasOutdated || p.machine.GetState().IsRolledBack {
 			resolve = preferImage
 		}
-	case state.hasSentConfirmation || !p.machine.IsConfirmed():
-		return
+	case state.hasSentConfirmation || !p.machine.IsConfirmed() || p.machine.HasSentPromotion():
+		return // The record of a promotion is confirmed even at an empty witness, which knows of no rollback.
 	case state.wasOutdated && evidence.RestoredCheckpoint.Load() == 0 && p.isListed():
 		state.hasSentConfirmation, resolve = true, confirmResumedLog
 	case evidence.SoleCheckpoint != 0 && !state.wasOutdated && p.isListed():

@@ -20,6 +20,9 @@ type session struct {
 	// openedLinkCount counts the connections of the link that the primary has opened to this node.
 	openedLinkCount int
 	plan            membership.Plan
+	// comparedState is the node's membership at the start of a connection that only serves the comparison for a rejoin.
+	// It is nil in a session of the membership machine.
+	comparedState *membership.State
 	// listed says which nodes the record listed as in sync when they connected.
 	listed [2]bool
 	// link is nil until the first use.
@@ -42,6 +45,15 @@ func (p *Pair) newConnector() *peer.Connector {
 		Network: options.Network, HoldSentinel: options.HoldSentinel, Random: options.Random, Logger: options.Logger, TickInterval: p.getTickInterval(),
 		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, DiskTimeout: options.DiskTimeout,
 	})
+}
+
+// mayContinue reports that the membership still permits the accepted session s.
+func (p *Pair) mayContinue(s *session) bool {
+	if s.comparedState == nil {
+		return p.machine.HasSession()
+	}
+	state := p.machine.GetState()
+	return state.Record == s.comparedState.Record && state.Defect == s.comparedState.Defect
 }
 
 // getConnection returns the open control connection, or nil.
@@ -90,8 +102,8 @@ func (o connectionOwner) HandleOpen(c *peer.Connection) peer.Hello {
 	p := o.pair
 	p.session = &session{Connection: c}
 	return peer.Hello{
-		Membership: p.machine.GetDatedHello(p.Now()), IsServing: p.policy.Serve, SyncedPositions: p.collectPeerPositions(),
-		Settings: p.listSharedSettings(), MinTakeoverTimeout: p.getMinTakeoverTimeout(),
+		Membership: p.machine.GetHello(), IsServing: p.policy.Serve, SyncedPositions: p.collectPeerPositions(),
+		NeedsComparison: p.needsComparison(), Settings: p.listSharedSettings(), MinTakeoverTimeout: p.getMinTakeoverTimeout(),
 	}
 }
 
@@ -103,7 +115,13 @@ func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hel
 	}
 	p.detectLogRollback(received.SyncedPositions)
 	p.storePeerTakeoverTimeout(received.MinTakeoverTimeout)
-	if s.plan, err = p.machine.Connect(sent.Membership, received.Membership, p.Now()); err != nil {
+	s.plan, err = p.machine.Connect(sent.Membership, received.Membership, p.Now())
+	var diverged *membership.DivergedError
+	if errors.As(err, &diverged) && diverged.IsComparable && (sent.NeedsComparison || received.NeedsComparison) {
+		s.comparedState = new(p.machine.GetState())
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	for _, hello := range []membership.Hello{sent.Membership, received.Membership} {
@@ -116,7 +134,10 @@ func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hel
 }
 
 func (o connectionOwner) HandleAccept(*peer.Connection) {
-	if p, s := o.pair, o.pair.session; p.machine.IsPrimary() && !s.plan.AwaitsNewTerm {
+	switch p, s := o.pair, o.pair.session; {
+	case s.comparedState != nil && !p.machine.IsPrimary():
+		p.Go(func(t *task.Task) { p.runComparison(t, s) })
+	case s.comparedState == nil && p.machine.IsPrimary() && !s.plan.AwaitsNewTerm:
 		p.Go(func(t *task.Task) { p.runPrimarySession(t, s) })
 	}
 }
@@ -126,8 +147,11 @@ func (o connectionOwner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Hear
 	if heartbeat.Record != nil {
 		p.machine.Adopt(*heartbeat.Record, p.Now())
 	}
-	if !p.machine.HasSession() {
+	if !p.mayContinue(p.session) {
 		return errMembershipChanged
+	}
+	if p.session.comparedState != nil {
+		return nil
 	}
 	p.machine.RecordContact(p.Now())
 	if p.machine.IsPrimary() && heartbeat.Echo > 0 {

@@ -48,7 +48,7 @@ func (p *Pair) GetStatus() admin.Status {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	p.addVolumeFaults(&status)
-	p.addReturningVolumes(&status)
+	status.Rejoin = p.getRejoinStatus()
 	status.Unchecked = p.imageChecker.GetProgress()
 	if status.State == admin.InSync {
 		status.Problems = append(status.Problems, p.imageChecker.ListProblems()...)

@@ -61,15 +61,19 @@ type verifiedNode struct{ pair *Pair }
 
 func (n verifiedNode) GetState() verify.State {
 	p := n.pair
-	return verify.State{IsPrimary: p.machine.IsPrimary(), IsServing: p.policy.Serve, IsInSync: p.machine.IsInSync(), Connection: p.getConnection()}
+	state := verify.State{IsPrimary: p.machine.IsPrimary(), IsServing: p.policy.Serve, IsInSync: p.machine.IsInSync()}
+	if p.session != nil && p.session.comparedState == nil {
+		state.Connection = p.getConnection()
+	}
+	return state
 }
 
 func (n verifiedNode) ListVolumes() []verify.Volume {
-	return n.listVolumes(func(v *volume) bool { return v.isAvailable() && !v.isAwaitingPeer() })
+	return n.listVolumes((*volume).isAvailable)
 }
 
 func (n verifiedNode) ListOfflineVolumes() []verify.Volume {
-	return n.listVolumes(func(v *volume) bool { return v.IsOffline() || v.isAwaitingPeer() })
+	return n.listVolumes(func(v *volume) bool { return v.IsOffline() || v.lacksFirstCopy() })
 }
 
 func (n verifiedNode) listVolumes(isIncluded func(*volume) bool) []verify.Volume {

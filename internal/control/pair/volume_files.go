@@ -6,11 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/catalog"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/format4/logstate"
@@ -54,9 +52,6 @@ func (v *volume) getStoredLogOffset() writelog.Offset {
 func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content) error {
 	if content >= replica.NeedsResync && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
-		if v.pair.isPromoted() { // This node may have served the volume alone, and only the peer's copy is left.
-			v.pair.reportOutdatedVolume(v.entry)
-		}
 	}
 	v.pair.startGroupLog(t)
 	minOffset := v.getStoredLogOffset()
@@ -74,19 +69,18 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content
 	return v.pair.watchImage(t, v)
 }
 
-// reportOutdatedVolume reports that a volume returns after a forced promotion with content that may lack acknowledged writes.
-func (p *Pair) reportOutdatedVolume(entry catalog.Entry) {
-	p.reporter.AddReports([]divergence.Report{{
-		Volume: entry.Name, Length: entry.ReadySize, BlockCount: entry.ReadySize / block.Size, Time: p.options.WallClock(), Cause: divergence.AcceptedLoss,
-	}})
-}
-
 func (v *volume) AllocateImage(t *task.Task) error {
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Allocate(t, v.pair.isCancelled.Load) })
 }
 
 func (v *volume) CompleteImage(t *task.Task) error {
-	return v.pair.runOnVolume(t, v, v.Replica.CompleteImage)
+	state := v.pair.machine.GetState()
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error {
+		if state.Record.IsForced && !state.IsRolledBack {
+			v.Replica.ConfirmLog() // A rejoin discards no write of a kept image.
+		}
+		return v.Replica.CompleteImage(t)
+	})
 }
 
 func (v *volume) OpenReplica(t *task.Task, size int64) error {

@@ -15,13 +15,15 @@ import (
 // This file keeps the fault of one volume's files from stopping the other volumes.
 
 // isAvailable reports that guests and scans can use the volume.
-func (v *volume) isAvailable() bool { return v.entry.ReadySize > 0 && !v.IsOffline() }
+func (v *volume) isAvailable() bool {
+	return v.entry.ReadySize > 0 && !v.IsOffline() && !v.lacksFirstCopy()
+}
 
 func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
 
 // isComparable reports that a scan may compare and repair the volume's images.
 func (v *volume) isComparable() bool {
-	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused() && !v.isCreationPaused() && !v.isAwaitingPeer()
+	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused() && !v.isCreationPaused() && !v.lacksFirstCopy()
 }
 
 // isAdoptionPaused reports an unfinished adoption whose command has ended, or has not begun to copy. Only a repetition, which marks all blocks again, may overwrite the other image.
@@ -72,10 +74,14 @@ func (p *Pair) releaseSpace(t *task.Task, v *volume) {
 
 // addVolumeFaults adds the faults of single volumes to status.
 func (p *Pair) addVolumeFaults(status *admin.Status) {
-	status.RefusedVolumes = p.catalog.ListRefusedNames()
 	for _, v := range p.volumes {
 		if cause := v.Replica.GetOfflineCause(); cause != nil {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that and restart this node, or run `twindisk switchover`", v.entry.Name, cause))
+		}
+		if v.lacksFirstCopy() {
+			status.AddVMProblem(fmt.Sprintf("volume %s is offline, because this node had not finished its first copy: "+
+				"delete the volume, which keeps node %s's image, and import that image or a backup",
+				v.entry.Name, p.options.Self.Peer()))
 		}
 		if v.entry.HasNoSource() {
 			status.Warnings = append(status.Warnings, newLostOriginError(v.entry).Error())

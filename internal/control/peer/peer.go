@@ -46,6 +46,8 @@ type Hello struct {
 	Membership membership.Hello `json:"membership"`
 	// IsServing means that the sender serves guests.
 	IsServing bool `json:"is_serving,omitzero"`
+	// NeedsComparison means that the sender is diverged, and has yet to compare its images with the receiver's.
+	NeedsComparison bool `json:"needs_comparison,omitzero"`
 	// SyncedPositions holds, by volume ID, the position that the sender knows the receiver to have synced.
 	SyncedPositions map[uint64]uint64 `json:"synced_positions,omitzero"`
 	// Settings holds the configuration values that should be equal on both nodes.

@@ -4,7 +4,6 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/format4/blockset"
 	"twindisk/internal/storage/format4/recovery"
@@ -24,8 +23,6 @@ type Merge struct {
 	PeerMarked *rangeset.Set
 	// PeerRecorded is the part of PeerDifferences for which the peer has records.
 	PeerRecorded *rangeset.Set
-	// IsSourceLost means that this replica is incomplete, and that the peer's is incomplete too or was not accepted as the source.
-	IsSourceLost bool
 }
 
 // BeginMerge waits for the disk operations of the previous link, and returns the replica's summary. A node that serves alone carries on.
@@ -74,10 +71,6 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	}
 	v.deferred = v.Replica.CollectMarked()
 	v.deferred.AddSet(merge.PeerMarked)
-	v.isSourceLost, v.evidence[recovery.Local].IsSourceLost = merge.IsSourceLost, merge.IsSourceLost
-	if merge.IsSourceLost && v.Replica.GetSummary().HasProvisionalCopy { // The copied blocks may precede the peer's last writes.
-		v.report([]divergence.Report{v.newReport(v.GetBlocks(), divergence.AcceptedLoss, nil, false)})
-	}
 	v.noteLostWrites(&merge)
 	v.linkCount++
 	v.updateWorkingSet()

@@ -66,11 +66,6 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	}
 	layout := Layout{Covered: rangeset.Between(blocks.First, min(local.End, peer.End))}
 	layout.Data = datamap.Merge(layout.Covered, local, peer)
-	if v.isSourceLost {
-		for run := range v.unsynced.Runs(layout.Covered) {
-			layout.Data.Add(run)
-		}
-	}
 	for index, missing := range []rangeset.Range{local.Missing, peer.Missing} {
 		if node := v.shared.Self ^ block.NodeID(index); missing.Count > 0 {
 			layout.Reports = append(layout.Reports, v.newReport(missing, divergence.SizeMismatch, &node, false))

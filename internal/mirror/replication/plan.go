@@ -39,8 +39,8 @@ func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMer
 			if !e.IsListed {
 				e.Sets |= blockset.Outdated
 			}
-		case !isUnsynced || r.hasOnlyChecksum(recovery.Side(side), index):
-			e.IsListed = true // An excluded node is in sync wherever it has missed no write.
+		case !isUnsynced || !e.IsDiverged && r.hasOnlyChecksum(recovery.Side(side), index):
+			e.IsListed, e.IsDiverged = true, false // An excluded node is in sync wherever it has missed no write.
 		}
 		// The record lists this node alone until the readmission, which follows the end of the resync.
 		e.HasServedAlone = e.HasServedAlone && v.policy.RequiresSyncBeforeAck

@@ -6,8 +6,8 @@ import (
 	"twindisk/internal/storage/format4/blockset"
 )
 
-// PrepareForcedPromotion makes the replica of a detached volume an authority as it is. The guests' unfinished
-// requests stay held, and start again once the node serves. isRolledBack is passed to Replica.AcceptContent.
+// PrepareForcedPromotion makes the replica of a detached volume an authority as it is.
+// isRolledBack is passed to Replica.AcceptContent.
 func (v *Volume) PrepareForcedPromotion(t *task.Task, isRolledBack bool) error {
 	v.primary.restart()
 	v.awaitPreviousLink(t)
@@ -28,18 +28,6 @@ func (v *Volume) acceptContent(t *task.Task, isRolledBack bool) error {
 		v.resume()
 	}
 	return err
-}
-
-// MarkCopyProvisional replaces PrepareForcedPromotion for a volume whose first copy is unfinished, and which stays incomplete.
-// The peer may have overwritten the copied blocks since, so they count only if it has lost the volume: see Replica.JoinPeer.
-func (v *Volume) MarkCopyProvisional(t *task.Task) error {
-	v.awaitPreviousLink(t)
-	v.Replica.ClearFailure()
-	// The sync of an earlier write would remove its blocks from the set.
-	if err := v.Disconnect(t); err != nil {
-		return err
-	}
-	return v.Replica.MarkAll(t, blockset.Accepted)
 }
 
 // MarkIncomplete durably records that only the peer has the content of the volume, which no guest has used on this node.

@@ -22,21 +22,6 @@ func (v *Volume) ReportRepair(report divergence.Report) divergence.Report {
 	return report
 }
 
-// ReportForcedPromotion reports the blocks that a forcibly promoted peer may lack. Unless
-// isPeerIntact says that it holds what it once confirmed, that is the whole volume.
-func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
-	differences := v.Replica.CollectDifferences()
-	differences.AddSet(v.Replica.CollectMarked())
-	if !isPeerIntact {
-		differences.Add(v.GetBlocks())
-	}
-	var reports divergence.Set
-	for run := range differences.Runs(v.GetBlocks()) {
-		reports.Add(v.newReport(run, divergence.ForcedPromotion, nil, false))
-	}
-	v.report(reports.List())
-}
-
 // keepReplayConflicts implements payload.KeepFunc.
 func (v *Volume) keepReplayConflicts(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) (isKept bool) {
 	var damaged *block.NodeID

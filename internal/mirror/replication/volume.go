@@ -103,8 +103,6 @@ type Policy struct {
 	Refusing bool
 	// RequiresPeer forbids writes without a link even where membership allows them.
 	RequiresPeer bool
-	// IsPeerOverdue is Refusing for an incomplete volume.
-	IsPeerOverdue bool
 }
 
 // Volume is one volume on one node, in either role. Except where a comment says
@@ -124,8 +122,6 @@ type Volume struct {
 	policy    Policy
 	// isIncomplete outlasts Replica.IsIncomplete until the end of the merge, since a restart may undo the comparisons before that.
 	isIncomplete atomic.Bool
-	// isSourceLost is Merge.IsSourceLost. A hole on both nodes then does not prove that an unsynced block holds zeros.
-	isSourceLost bool
 	// readAccount equals account unless the node has a ReadPool.
 	account, readAccount *bufferpool.Account
 
@@ -204,7 +200,6 @@ func (v *Volume) SetPolicy(policy Policy) {
 	if v.Replica.IsIncomplete() {
 		v.isIncomplete.Store(true)
 	}
-	policy.Refusing = policy.Refusing || policy.IsPeerOverdue && v.IsIncomplete()
 	startsRefusing := policy.Refusing && !v.policy.Refusing
 	if v.policy = policy; policy.IsStandalone {
 		v.Replica.ClearFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""Usage: [switchover|reboot] [down|up] [--control]
+"""Usage: [switchover|reboot] [--control]
 
-A and the witness go down. B is promoted by force, and a VM writes there. The operator corrects that as in docs/runbooks.md: stop B,
-promote A, rejoin B.
+A goes down. B is promoted by force twice, and a VM writes there. The operator corrects that as in docs/runbooks.md: stop B,
+promote A, rejoin B. The witness is emptied before each promotion, so that of A has the lower term.
 A VM boots on A and is saved before the rejoin. Nothing writes afterwards. Expected (C5): it restores after a switchover or a reboot.
 --control writes nothing on B.
 """
+import shutil
 import time
 
 from pair_harness import Pair, log_event, record_violation, run_main, wait_until
@@ -13,7 +14,16 @@ from rejoin_guest_steps import is_restore_refused, quit_guest, start_guest, writ
 from scenario_helpers import IS_CONTROL, clear_run_directory, force_promotion
 
 
-def run_scenario(last_step="switchover", witness_state="down"):
+def promote_at_empty_witness(pair, node):
+    pair.witness.stop_process()
+    shutil.rmtree(f"{pair.witness.directory}/etcd")
+    pair.witness.start_process()
+    node.start_process()
+    time.sleep(3)
+    force_promotion(node)
+
+
+def run_scenario(last_step="switchover"):
     pair = Pair()
     pair.create_volume("16M")
     save_path = f"{pair.directory}/state"
@@ -21,21 +31,15 @@ def run_scenario(last_step="switchover", witness_state="down"):
     pair.b.stop_process()
     pair.a.wait_degraded()
     pair.a.stop_process()
-    if witness_state == "down":
-        pair.witness.stop_process()
-    pair.b.start_process()
-    time.sleep(3)
-    force_promotion(pair.b)
+    promote_at_empty_witness(pair, pair.b)
+    pair.b.stop_process()
+    promote_at_empty_witness(pair, pair.b)
     if not IS_CONTROL:
         quit_guest(write_name(start_guest(pair, pair.b), "discarded"))
     pair.b.stop_process()
-    pair.a.start_process()
-    time.sleep(3)
-    force_promotion(pair.a)
+    promote_at_empty_witness(pair, pair.a)
     # Two writes, so that the queue position differs from that of every other stop.
     write_name(write_name(start_guest(pair, pair.a), "second"), "third").save_state(save_path)
-    if witness_state == "down":
-        pair.witness.start_process()
     time.sleep(5)
     pair.b.start_process()
     wait_until(lambda: pair.b.run_command("rejoin", "--discard-local-writes", "--yes", check=False).returncode == 0, 30, "b rejoins")

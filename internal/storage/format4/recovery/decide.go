@@ -99,7 +99,6 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if b.mayHaveLegacySums() && b.hasLegacyCollision() {
 		decision, sum = b.reviseForLegacyCollision(decision, sum)
 	}
-	decision, sum = b.reviseForProvisionalCopy(decision, sum)
 	decision, sum = b.reviseForReturnedImage(decision, sum)
 	decision, sum = b.reviseForUnconfirmedSums(decision, sum)
 	decision, sum = b.reviseForFallbacks(decision, sum, fallbacks)
@@ -122,6 +121,15 @@ func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 		return b.decideConflict(required)
 	}
 	ranks := [2]uint64{b.rankCopy(Local, required), b.rankCopy(Peer, required)}
+	for _, side := range bothSides {
+		if !b.Sides[side].IsDiverged {
+			continue
+		}
+		if ranks[side.GetOpposite()] == 0 && ranks[side] > uint64(required.Position)+1 {
+			return b.refuseBoth(checksum.Unknown) // It holds a write that the other copy lacks, which must not pass as torn.
+		}
+		ranks[side] = 0
+	}
 	source := Local
 	if ranks[Peer] > ranks[Local] && !faultpoint.IsActive("primary-is-always-source") {
 		source = Peer

@@ -75,10 +75,8 @@ type VolumeEvidence struct {
 	IsListed bool
 	// HasServedAlone means that the record lists only this node.
 	HasServedAlone bool
-	// IsDiverged means that the node's peer was forcibly promoted.
+	// IsDiverged means that the node's peer was forcibly promoted. Its copy is then no source.
 	IsDiverged bool
-	// IsSourceLost means that the node has not finished its first copy, and that its peer was not accepted as the source of the rest.
-	IsSourceLost bool
 	// HasLostWrites means that a power loss or a failed sync may have undone writes on the node.
 	HasLostWrites bool
 	// Checkpoint is the position up to which the node has forgotten its records.

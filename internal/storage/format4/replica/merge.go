@@ -64,21 +64,9 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 	if err := r.joinMarkedRegions(t, &peer); err != nil {
 		return err
 	}
-	if err := r.discardProvisionalCopy(t, &peer); err != nil {
-		return err
-	}
 	r.Reach(eraStart)
 	r.firstEraStart = cmp.Or(r.firstEraStart, eraStart)
 	return r.commit(t)
-}
-
-// discardProvisionalCopy makes an incomplete replica take the blocks that it had copied before a forced promotion from a peer that has the whole volume.
-func (r *Replica) discardProvisionalCopy(t *task.Task, peer *Summary) error {
-	if !r.IsIncomplete() || peer.IsOutdated || !r.state.Sets.Overlaps(blockset.Accepted, r.GetBlocks()) {
-		return nil
-	}
-	r.state.Sets.AddSet(blockset.Outdated, r.state.Sets.Collect(blockset.Accepted))
-	return r.StoreSnapshot(t)
 }
 
 // joinMarkedRegions gives both nodes the union of their marked regions if both have lost records. A peer whose log is complete

@@ -126,11 +126,10 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.Checkpoint, r.state.PeerPosition)) // Unusable metadata may still have yielded a checkpoint.
 	if r.loaded.loss != nil {
-		isImageLost := isReplaced || r.isImageShort(t)
-		if isImageLost {
+		if isReplaced || r.isImageShort(t) {
 			r.image.RetainPayloads()
 		}
-		return r.replaceMetadata(t, isImageLost)
+		return r.replaceMetadata(t)
 	}
 	if r.loaded.isFormat1 {
 		if err := r.upgradeFormat1(t); err != nil {
@@ -207,8 +206,7 @@ func (r *Replica) recordRestart(t *task.Task) error {
 }
 
 // replaceMetadata starts again without checksums. The replica is outdated until it is compared in full.
-// isImageLost means that the image is missing, truncated or replaced too.
-func (r *Replica) replaceMetadata(t *task.Task, isImageLost bool) error {
+func (r *Replica) replaceMetadata(t *task.Task) error {
 	kinds := blockset.Outdated
 	if r.wasNeverCreated(t) {
 		_, _ = r.restoreSize(t) // The volume may have grown since. After an error, a scan extends the image.
@@ -221,7 +219,6 @@ func (r *Replica) replaceMetadata(t *task.Task, isImageLost bool) error {
 		t.Await(r.state.Table.Close)
 	}
 	progress := logstate.Progress{Generation: r.state.Generation, PeerPosition: r.GetPeerSync(), HasLostWrites: true, HasLostRecords: true}
-	progress.IsDisqualifiedAsSource = kinds.Has(blockset.Restored) && (isImageLost || r.hasNoExtents(t)) // The replay of payloads would hide that.
 	r.log, r.state = nil, logstate.State{Bounds: r.state.Bounds, IsReplaying: true, Progress: progress}
 	if err := r.openTable(nil); err != nil {
 		return err

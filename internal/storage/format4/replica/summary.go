@@ -16,8 +16,6 @@ type Summary struct {
 	Checkpoint writelog.Position `json:"checkpoint"`
 	// PeerSync is the latest position that the peer is known to have synced. It outlives a loss of the metadata.
 	PeerSync writelog.Position `json:"peer_sync"`
-	// UnmirroredPosition is logstate.Progress.UnmirroredPosition.
-	UnmirroredPosition writelog.Position `json:"unmirrored_position,omitzero"`
 	// HasLostWrites means that the image may lack acknowledged writes, and HasLostRecords that Differences may lack a write that either node holds.
 	HasLostWrites  bool `json:"has_lost_writes"`
 	HasLostRecords bool `json:"has_lost_records"`
@@ -35,8 +33,6 @@ type Summary struct {
 	MayHaveUnlistedWrites bool `json:"may_have_unlisted_writes,omitzero"`
 	// IsOverwritePermitted follows Replica.PermitOverwrite.
 	IsOverwritePermitted bool `json:"is_overwrite_permitted,omitzero"`
-	// HasProvisionalCopy means that an incomplete replica holds blocks that it had copied before a forced promotion.
-	HasProvisionalCopy bool `json:"has_provisional_copy,omitzero"`
 	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
 	// They do not change, and are too large for JSON.
 	Differences rangeset.Set `json:"-"`
@@ -46,9 +42,6 @@ type Summary struct {
 
 // HasAllWrites reports that the image has lost no write that the node has acknowledged.
 func (s *Summary) HasAllWrites() bool { return !s.HasLostWrites && !s.IsRestored }
-
-// IsIncomplete is Replica.IsIncomplete.
-func (s *Summary) IsIncomplete() bool { return s.IsOutdated && !s.IsRestored }
 
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
@@ -91,8 +84,8 @@ func (r *Replica) GetSummary() Summary {
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, PeerSync: writelog.LoadPeerSync(r.tail), MismatchCount: r.state.MismatchCount,
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
 		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted, FirstEraStart: r.firstEraStart,
-		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites, LacksAcknowledgedWrite: r.LacksAcknowledgedWrite(), UnmirroredPosition: r.state.UnmirroredPosition,
-		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(), HasProvisionalCopy: r.hasProvisionalCopy(),
+		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites, LacksAcknowledgedWrite: r.LacksAcknowledgedWrite(),
+		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }
 

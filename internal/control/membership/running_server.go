@@ -7,8 +7,8 @@ import (
 	"twindisk/internal/base/faultpoint"
 )
 
-// This file collects the signs that another node serves. They refuse a forced promotion, and keep a status from advising one.
-// The lease is the quickest. Statuses and handshakes also show a node that needs no lease, or has another protocol version.
+// This file collects the signs that another node serves. They refuse a forced promotion, and keep a status from
+// advising one. Statuses and handshakes also show a pair of copies, and a peer with another protocol version.
 
 const (
 	// ReportInterval is how often a node of any release publishes its status at the witness.
@@ -35,9 +35,9 @@ func (m *Machine) GetReportDeadline() time.Duration {
 	return m.witness.reportWrites[peer].seenAt + reportTimeout
 }
 
-// DescribeRunningServer returns what shows that another node has served after since, or may serve now.
+// describeRunningServer returns what shows that another node has served after since, or may serve now.
 // It is empty without evidence.
-func (m *Machine) DescribeRunningServer(since time.Duration) string {
+func (m *Machine) describeRunningServer(since time.Duration) string {
 	view, peer := &m.witness, m.config.Self.Peer()
 	switch {
 	case m.peer.incompatibility != "":
@@ -54,31 +54,21 @@ func (m *Machine) DescribeRunningServer(since time.Duration) string {
 	return ""
 }
 
-// HasRuledOutOtherServer reports that the calls to the witness after since suffice: a node that serves and reaches
-// the witness would have shown in DescribeRunningServer by now. Time without such calls is no evidence.
-func (m *Machine) HasRuledOutOtherServer(since, now time.Duration) bool {
+// hasRuledOutOtherServer reports that a node which has served after since, and reaches the witness, would have shown
+// in describeRunningServer by the latest read. Time without such a read is no evidence.
+func (m *Machine) hasRuledOutOtherServer(since time.Duration) bool {
 	view := &m.witness
-	if now < since+RenewalTimeout || faultpoint.IsActive("missing-reads-show-dead-peer") {
-		return now >= since+RenewalTimeout
+	roundTripTime := view.answeredAt - view.snapshotCalledAt // Publishing a status takes up to two.
+	earliestCallAt := max(since+RenewalTimeout, m.GetReportDeadline()+2*roundTripTime)
+	if m.mayOtherHoldLease() && !faultpoint.IsActive("promotion-ignores-lease") {
+		earliestCallAt = max(earliestCallAt, view.leaseWrite.seenAt+WitnessLeaseDuration)
 	}
-	if m.mustAwaitReplacedLease(now) {
-		return false // The witness no longer shows that lease.
-	}
-	if !view.isReachable {
-		// If the witness is down for the peer too, its lease has expired.
-		hasLeaseExpired := m.isSoleAuthority() || now > view.firstFailedAt+WitnessLeaseDuration
-		return view.failureCount >= outageFailureCount && view.answeredAt > since && hasLeaseExpired
-	}
-	// Publishing a status takes up to two round trips.
-	roundTripTime := view.answeredAt - view.snapshotCalledAt
-	return view.snapshotCalledAt >= max(since+RenewalTimeout, m.GetReportDeadline()+2*roundTripTime) && !m.mayOtherHoldLease()
+	return view.snapshotCalledAt > earliestCallAt
 }
 
-// mayOtherHoldLease reports that the witness shows another instance's lease, and that no read has found it unchanged for its whole duration.
+// mayOtherHoldLease reports that the witness shows another instance's lease, or may have lost one.
 func (m *Machine) mayOtherHoldLease() bool {
-	view := &m.witness
-	return view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && view.Lease.RenewedAt != 0 &&
-		view.snapshotCalledAt <= view.leaseWrite.seenAt+WitnessLeaseDuration
+	return m.isLeaseHeldByOther() || !m.witness.isRecordConfirmed()
 }
 
 func (m *Machine) isLeaseHeldByOther() bool {
@@ -97,7 +87,7 @@ func (m *Machine) mayOtherServe(now time.Duration) bool {
 }
 
 func (m *Machine) describeOtherServer(now time.Duration) string {
-	evidence := m.DescribeRunningServer(0)
+	evidence := m.describeRunningServer(0)
 	switch {
 	case m.session != nil || evidence == "" || !m.mayOtherServe(now):
 		return ""
