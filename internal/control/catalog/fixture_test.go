@@ -19,9 +19,9 @@ import (
 	"twindisk/internal/control/peer"
 	"twindisk/internal/control/peer/peertest"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/format4/logstate"
-	replicas "twindisk/internal/storage/format4/replica"
 	"twindisk/internal/storage/metadata"
+	replicas "twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
 	"twindisk/test/simulation/world"
 )
 
@@ -230,7 +230,7 @@ func (n *node) ListMetadataPaths(id uint64) []string { return []string{getStateP
 func (n *node) GetTerm() uint64                      { return n.term }
 func (n *node) GetConnection() *peer.Connection      { return n.Connection() }
 func (n *node) FinishChange(t *task.Task) error      { return n.StoreSuperblock(t) }
-func (n *node) CheckVolumeHealth(*task.Task)         {}
+func (n *node) CheckVolumeHealth()                   {}
 func (n *node) HandleSlowRead()                      {}
 func (n *node) HandleDeletion(Entry)                 {}
 
@@ -266,13 +266,11 @@ type fakeVolume struct {
 	size         int64
 	isOutdated   bool
 	isIncomplete bool
-	content      replicas.Content
-	stage        logstate.Stage
 }
 
-func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content replicas.Content) error {
-	v.content, v.isOutdated = content, content >= replicas.NeedsResync
-	if err := v.ResizeReplica(t, size, content == replicas.Zeroed); err != nil {
+func (v *fakeVolume) CreateReplica(t *task.Task, size int64, condition volumestate.Condition, erase bool) error {
+	v.isOutdated = condition != volumestate.Current
+	if err := v.ResizeReplica(t, size, erase); err != nil {
 		return err
 	}
 	return t.Offload(func() error { return v.node.catalog.Files.WriteFile(getStatePath(v.entry.ID), nil) })
@@ -286,19 +284,11 @@ func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 	return nil
 }
 
-func (v *fakeVolume) GetInitializedSize(*task.Task) int64 { return 0 }
-
-func (v *fakeVolume) HasAdoptedContent(*task.Task, int64) bool { return false }
+func (v *fakeVolume) GetHistory(*task.Task) replicas.History { return replicas.History{} }
 
 func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 	return metadata.RunOp(t, v.file, op)
 }
-
-func (v *fakeVolume) IsUnused(*task.Task) bool { return false }
-
-func (v *fakeVolume) IsNeverCopied(*task.Task) bool { return false }
-
-func (v *fakeVolume) GetStage(*task.Task) logstate.Stage { return v.stage }
 
 func (v *fakeVolume) IsOffline() bool { return false }
 
@@ -317,11 +307,7 @@ func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) erro
 
 func (v *fakeVolume) AllocateImage(*task.Task) error { return nil }
 
-func (v *fakeVolume) CompleteImage(*task.Task) error { return nil }
-
 func (n *node) RemoveFromQuarantine(*task.Task, string) error { return nil }
-
-func (v *fakeVolume) PermitOverwrite(*task.Task) error { return nil }
 
 func (v *fakeVolume) MarkIncomplete(*task.Task) error {
 	v.isOutdated = true

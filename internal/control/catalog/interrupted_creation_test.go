@@ -8,21 +8,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/task"
-	"twindisk/internal/storage/format4/statefile"
+	"twindisk/internal/storage/volumestate"
 )
 
-// ReadImageLocation finds nothing, since a fakeVolume records no location.
-func (n *node) ReadImageLocation(*task.Task, uint64) (statefile.ImageLocation, int64, error) {
-	return statefile.ImageLocation{}, 0, fs.ErrNotExist
+// ReadImageFile finds nothing, since a fakeVolume records no location.
+func (n *node) ReadImageFile(*task.Task, uint64) (volumestate.ImageFile, int64, error) {
+	return volumestate.ImageFile{}, 0, fs.ErrNotExist
 }
 
 // locatingOwner has a state file with location for every volume.
 type locatingOwner struct {
 	Owner
-	location statefile.ImageLocation
+	location volumestate.ImageFile
 }
 
-func (o locatingOwner) ReadImageLocation(*task.Task, uint64) (statefile.ImageLocation, int64, error) {
+func (o locatingOwner) ReadImageFile(*task.Task, uint64) (volumestate.ImageFile, int64, error) {
 	return o.location, volumeSize, nil
 }
 
@@ -34,20 +34,20 @@ func TestDeletionRemovesOnlyBlankImageOfInterruptedCreation(t *testing.T) {
 			backup, superblock := f.b.disk.TakeSnapshot(), f.b.superblock
 			require.NoError(t, f.a.create(newSpec("vm")))
 			v := f.b.volumes["vm"]
-			location := statefile.ImageLocation{Path: v.image.Path, Identity: v.entry.Identities[f.b.self]}
+			location := volumestate.ImageFile{Name: "vm.img", Identity: v.entry.Identities[f.b.self]}
 			f.b.stop()
 			f.b.restoreCatalog(backup)
 			f.b.superblock = superblock
 			switch image {
 			case "with data":
-				f.b.disk.SetBlock(location.Path, 0, []byte("data"))
+				f.b.disk.SetBlock(v.image.Path, 0, []byte("data"))
 			case "another file":
-				f.b.replaceFile(location.Path, "")
+				f.b.replaceFile(v.image.Path, "")
 			}
 			require.NoError(t, errors.Join(f.a.delete("vm"), f.b.start(false)))
 			f.b.catalog.Owner = locatingOwner{f.b, location}
 			require.NoError(t, f.merge(onlyAListed))
-			require.Equal(t, image != "blank", f.b.hasFile(location.Path))
+			require.Equal(t, image != "blank", f.b.hasFile(v.image.Path))
 			require.Equal(t, image != "blank", f.b.hasFile(getStatePath(v.entry.ID)))
 			require.NoError(t, f.b.start(false))
 		})

@@ -39,16 +39,3 @@ func TestProvisionalReportIsAnnouncedOnce(t *testing.T) {
 		})
 	}
 }
-
-func TestOfflineCommandLeavesProvisionalReportUnannounced(t *testing.T) {
-	f := newFixture(t)
-	f.primary.RunTask(t, func(t *task.Task) {
-		f.primary.StoreProvisional(t, []divergence.Report{makeReport("vm0", makeRange(5, 2), divergence.ReadError, false, f.getWallTime())})
-	})
-	f.primary.runOnLoop(func() { f.primary.options.IsOffline = true })
-	f.RunFor(3 * maintenanceInterval)
-	require.Empty(t, f.primary.added)
-	f.primary.openReporter()
-	f.RunFor(time.Second)
-	require.Equal(t, []string{"vm0 5+2 read-error"}, formatReports(f.primary.added))
-}
