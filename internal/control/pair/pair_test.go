@@ -107,6 +107,8 @@ func TestAbandonedSyncDoesNotFinishLaterExclusion(t *testing.T) {
 	f.world.RunFor(100 * time.Millisecond) // A read from before the swap must not reach the next machine.
 	startExclusion := func(syncDelay time.Duration) {
 		f.setDiskDelay(syncDelay)
+		v := p.volumes[len(p.volumes)-1]
+		v.Post(func() { v.Go(func(t *task.Task) { _ = v.Replica.Advance(t, 1) }) }) // The sync must wait for this entry.
 		exclusionCount := p.exclusionCount
 		f.setState(state)
 		require.True(t, f.world.RunUntil(time.Second, func() bool { return p.exclusionCount > exclusionCount }))
