@@ -30,6 +30,8 @@ func (s *state) checkRead(decision recovery.ClosedDecision) string {
 		return s.checkFailedRead()
 	case !s.guest.permits(toContent(decision.Sum)):
 		return s.classifyWrongRead(toContent(decision.Sum))
+	case decision.Action == recovery.ReportUndecided && !s.history.isClass2:
+		return UndecidedInClass1
 	case decision.NeedsReport && !s.hasStorageFault():
 		return FalseReport
 	default:

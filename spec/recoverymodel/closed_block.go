@@ -27,6 +27,7 @@ func (m *model) decideClosedBlock(s *state) recovery.ClosedDecision {
 	}
 	peer := s.getPeer()
 	block := recovery.ClosedBlock{Primary: describe(s.getPrimary()), Peer: describe(peer), IsDirty: m.isDirty(s)}
+	block.DoDigestsDiffer = block.Primary.Content != block.Peer.Content
 	switch {
 	case peer.isListed:
 		block.PeerRole = recovery.PeerListed
@@ -43,6 +44,9 @@ func (m *model) decideClosedBlock(s *state) recovery.ClosedDecision {
 // settleBlock gives node i the result of table C, unless it has that already.
 func (m *model) settleBlock(s *state, i int, decision recovery.ClosedDecision) {
 	n, sum, isBad := &s.nodes[i], toContent(decision.Sum), decision.Action == recovery.FailRead
+	if decision.Action == recovery.ReportUndecided {
+		return
+	}
 	needsWrite := !isBad && !n.hasContent(sum)
 	hasStaleRecord := n.record.exists() && !s.isClosable(n) && m.hasRule(ResyncEndsRecords)
 	if !needsWrite && !hasStaleRecord && s.getExpected(n) == sum && n.isBad == isBad {

@@ -78,6 +78,7 @@ const (
 	WrongReadInClass2  = "wrong read in class 2"
 	FailedRead         = "failed read without a storage fault"
 	FailedReadInClass1 = "failed read in class 1"
+	UndecidedInClass1  = "undecided block in class 1"
 	IntactCopyRefused  = "failed read although an intact copy is reachable"
 	FalseReport        = "report without a storage fault"
 	FalseRollback      = "rollback without a restore"

@@ -126,8 +126,8 @@ func TestVolumeThatOnlyOutdatedPeerHasIsKeptAfterForcedPromotion(t *testing.T) {
 		c.requireProblems(c.secondary, "discard-local-writes")
 		c.discardLocalWrites(c.secondary)
 		c.awaitInSync()
-		c.requireIdentical("added", 0, 1)
-		c.requireOnDisk("the returned volume", c.primary, "added", 0, block.Size, anyWrite)
+		kept := c.Hosts[c.secondary].Disk.GetCurrentBlock(c.findKeptImage(c.secondary, "added"), 0)
+		require(!c.hasVolume(c.primary, "added") && bytes.Equal(expected, kept), "the only copy is not kept")
 	})
 }
 

@@ -162,7 +162,13 @@ func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (trace
 		}
 	}()
 	defer func() {
-		switch failure := recover().(type) {
+		recovered := recover()
+		if inTask, isInTask := recovered.(*task.PanicError); isInTask {
+			if found, isViolation := inTask.Value.(violation); isViolation {
+				recovered = found
+			}
+		}
+		switch failure := recovered.(type) {
 		case nil:
 		case violation:
 			if *isTracing {

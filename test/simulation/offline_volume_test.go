@@ -33,7 +33,7 @@ func (c *scenario) fillReturningVolume() []byte {
 	for first := int64(0); first < returningBlockCount; first += 16 {
 		requireNoError(c.writeBlocks(c.primary, returningName, first, 16))
 	}
-	c.RunFor(writeBackTime)
+	c.RunFor(commitTime)
 	return bytes.Clone(c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(returningName), lastReturningBlock))
 }
 

@@ -141,7 +141,7 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 			}
 		}
 	}
-	id = r.record.Primary
+	id := r.record.Primary
 	if !r.record.Degraded && r.oracle.nodes[id].hasLostMetadata() {
 		id = id.Peer() // It was never excluded, and has its metadata.
 	}
@@ -150,9 +150,9 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 		id = id.Peer()
 	}
 	r.promote(id)
-	r.keptVolumes = slices.DeleteFunc(slices.Clone(volumeNames), func(name string) bool { return r.nodes[id].attachments[name] != nil })
+	r.keptVolumes = slices.DeleteFunc(r.oracle.listVolumes(), func(name string) bool { return r.nodes[id].attachments[name] != nil })
 	for _, name := range r.keptVolumes {
-		require(r.oracle.nodes[id].hasEverLostMetadata || r.oracle.nodes[id].hasLostMetadata, "node %s does not serve volume %s, although it has kept its metadata", id, name)
+		require(r.oracle.nodes[id].hasLostMetadata() || r.oracle.nodes[id].hasLostImage, "node %s does not serve volume %s, although it has kept its metadata", id, name)
 	}
 	expected := r.readKeptBlocks(id.Peer())
 	r.rejoinDivergedNode(id.Peer())
@@ -181,7 +181,7 @@ func (r *checkedRun) requireRemainingVolumes() {
 	for b := range r.oracle.iterateBlocks() {
 		if !slices.Contains(r.keptVolumes, b.volume) {
 			err := r.executeOn(r.record.Primary, b.volume, &block.Request{Op: block.OpRead, Offset: b.index * block.Size, Length: block.Size})
-			require(err == nil || b.lostAt != 0 || r.oracle.awaitsBadSector(b), "block %d of %s is unreadable, although an intact copy was left", b.index, b.volume)
+			require(err == nil || b.lostAt != 0, "block %d of %s is unreadable, although an intact copy was left", b.index, b.volume)
 		}
 	}
 }

@@ -40,30 +40,53 @@ func TestPromotionIsRefusedWithoutWitness(t *testing.T) {
 		c.Witness.SetReachable(c.secondary, false)
 		c.Network.Cut()
 		c.awaitSoleServer(c.primary, 5*time.Second)
-		c.RunFor(17 * time.Second)
-		c.isExempt[c.secondary] = true // Neither disk is expected to hold the other side's writes.
-		c.forcePromotion(c.secondary)
-		c.Witness.SetReachable(c.secondary, true)
-		c.waitUntil(6*time.Second, "diverged", func() bool { return c.getStatus(c.secondary).Replica == membership.Diverged })
-		require(c.getStatus(c.primary).Serving && c.record.Primary == c.primary, "node %s has lost its role", c.primary)
-		// The adoption of the peer's record would undo it.
-		requireErrorText(c.runCommand(c.secondary, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) }), "repeat the command")
-		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
-		c.requireDivergedUntilDiscard(c.secondary)
+		c.RunFor(6 * time.Second)
+		requireErrorText(c.runForcePromote(c.secondary), "needs the witness", "start an empty witness")
+		require(!c.RunUntil(20*time.Second, func() bool { return c.getStatus(c.secondary).Serving }), "both nodes serve")
+		c.requireRecovery()
+	})
+}
+
+// promoteExcludedNode forces the secondary after the primary has served alone and crashed. The link stays cut.
+func (c *scenario) promoteExcludedNode() {
+	c.Network.Cut()
+	c.awaitSoleServer(c.primary, 5*time.Second)
+	c.RunFor(6 * time.Second)
+	c.isIdle = true
+	requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
+	c.RunFor(commitTime)
+	c.crash(c.primary)
+	if c.DrawBool(0.5) {
+		c.Witness.Wipe()
+	}
+	c.forcePromotion(c.secondary)
+}
+
+func TestReturningPrimaryNeverServesBesidePromotedNode(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.promoteExcludedNode()
+		c.Witness.SetReachable(c.primary, false)
+		c.start(c.primary)
+		isServing := func() bool { return c.getStatus(c.primary).Serving }
+		require(!c.RunUntil(5*time.Second, isServing), "both nodes serve")
+		err := c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) })
+		requireErrorText(err, "has not learned", "repeat the command")
+		c.Witness.SetReachable(c.primary, true)
+		require(!c.RunUntil(15*time.Second, isServing), "both nodes serve")
+		c.requireDivergedUntilDiscard(c.primary)
 	})
 }
 
 func TestLaterPromotionOutlastsReturnOfWrongNode(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		c.Network.Cut()
-		c.awaitSoleServer(c.primary, 5*time.Second)
-		c.RunFor(6 * time.Second)
-		c.isIdle = true
-		c.RunFor(commitTime)
-		c.crash(c.primary)
-		c.stopWitness()
-		c.Network.Heal()
-		c.forcePromotion(c.secondary)
+		c.mayRepeatTerms = true
+		c.promoteExcludedNode()
+		requireNoError(c.writeBlocks(c.secondary, volumeNames[0], 0, 1))
+		if c.DrawBool(0.5) { // Its term is then the higher one.
+			c.cutPower(c.secondary)
+			c.Witness.Wipe()
+			c.promoteSecondary()
+		}
 		c.stopAndWait(c.secondary)
 		if c.DrawBool(0.5) {
 			c.Witness.Wipe()

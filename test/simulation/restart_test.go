@@ -107,8 +107,10 @@ func TestForcedPromotionFailsHeldRequests(t *testing.T) {
 		require(primaryHost.isSuspended, "the guests run without quorum")
 		c.isIdle = true
 		c.cutPower(c.secondary)
-		answerCount := c.answerCount
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
+		c.Witness.Wipe()
+		c.Witness.SetDown(false)
+		answerCount, attached := c.answerCount, c.nodes[c.primary].attachments[volumeNames[0]]
+		requireNoError(c.runForcePromote(c.primary))
 		c.RunFor(time.Second)
 		require(attached.isClosed, "a VM from before the promotion is still attached")
 		require(c.errorCount > 0 && c.answerCount == answerCount, "%d requests failed, and %d succeeded", c.errorCount, c.answerCount-answerCount)

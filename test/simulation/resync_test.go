@@ -190,65 +190,6 @@ func TestForcedOldDiskKeepsServing(t *testing.T) {
 	})
 }
 
-// forceBothPromotions leaves the partitioned nodes with different writes.
-func (c *scenario) forceBothPromotions() {
-	c.stopWitness()
-	c.Network.Cut()
-	c.RunFor(17 * time.Second) // The held requests fail.
-	c.isIdle = true
-	for _, id := range []block.NodeID{nodeA, nodeB} {
-		c.isExempt[id] = true // No disk is expected to hold the other side's writes.
-	}
-	for _, id := range []block.NodeID{nodeA, nodeB} {
-		c.forcePromotion(id)
-		c.RunFor(time.Second)
-		requireNoError(c.writeBlocks(id, volumeNames[0], 0, 1))
-	}
-	c.acceptLoss()
-}
-
-// requireOperatorChoice checks that neither node serves, and then keeps a random one.
-func (c *scenario) requireOperatorChoice() {
-	for _, id := range bothNodes {
-		c.requireRefusal(id, "only you can choose", "promote --force")
-	}
-	kept := drawElement(c.simulation, bothNodes)
-	c.stopAndWait(kept.Peer())
-	c.forcePromotion(kept)
-	c.requireDivergedUntilDiscard(kept.Peer())
-}
-
-// The second promotion was made beside the first, so both nodes have writes that the operator has asked for.
-func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.forceBothPromotions()
-		c.heal(nodeA)
-		c.RunFor(5 * time.Second)
-		c.requireOperatorChoice()
-	})
-}
-
-func TestTwoForcedPromotionsAreResolvedWithoutWitness(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.forceBothPromotions()
-		c.Network.Heal()
-		c.RunFor(5 * time.Second)
-		c.requireOperatorChoice()
-	})
-}
-
-func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.forceBothPromotions()
-		for _, id := range []block.NodeID{nodeA, nodeB} {
-			c.crash(id)
-			c.start(id)
-		}
-		c.heal(nodeA)
-		c.requireOperatorChoice()
-	})
-}
-
 func TestDeletionReachesPeerThatCannotWriteItsCatalog(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createVolume("deleted", 1<<20)

@@ -70,8 +70,9 @@ func DecideClosedBlock(b ClosedBlock) ClosedDecision {
 	}
 	isPrimaryMatching := b.Primary.matches(expected)
 	isPeerMatching := b.PeerRole != PeerAbsent && b.Peer.matches(expected)
+	isPeerProven := isPeerMatching || isKnown(b.Peer.Expected) && b.Peer.matches(b.Peer.Expected)
 	switch {
-	case isPrimaryMatching && isPeerMatching && b.DoDigestsDiffer && b.isPeerUpToDate(): // Row 2.
+	case isPrimaryMatching && isPeerProven && b.DoDigestsDiffer && b.isPeerUpToDate(): // Row 2.
 		return ClosedDecision{ReportUndecided, expected, true}
 	case isPrimaryMatching && (b.PeerRole == PeerAbsent || isPeerMatching && !b.DoDigestsDiffer): // Row 3.
 		return ClosedDecision{Serve, b.Primary.Content, false}

@@ -113,6 +113,7 @@ func TestDecideClosedBlock(t *testing.T) {
 		"alone":                   {good, stale, PeerAbsent, isDirty, ClosedDecision{Serve, next, false}},
 		"alone and corrupt":       {corrupt, good, PeerAbsent, isClean, ClosedDecision{FailRead, next, true}},
 		"corrupt peer":            {good, corrupt, PeerListed, isClean, ClosedDecision{ServeAndCopy, next, true}},
+		"each matches its own":    {good, stale, PeerListed, isClean, ClosedDecision{ReportUndecided, next, true}},
 		"dirty":                   {good, stale, PeerUnlisted, isDirty, ClosedDecision{ServeAndCopy, next, false}},
 		"unreadable primary":      {unreadable, good, PeerUnlisted, isDirty, ClosedDecision{RepairPrimary, next, true}},
 		"the peer is no source":   {corrupt, good, PeerNoSource, isClean, ClosedDecision{FailRead, next, true}},
