@@ -26,7 +26,7 @@ for completion in bash:bash-completion/completions/twindisk zsh:zsh/vendor-compl
 	"$binary_directory/twindisk" completion "${completion%%:*}" | install -D -m 644 /dev/stdin "$root/usr/share/${completion#*:}"
 done
 
-install -D -t "$root/DEBIAN" debian/{postinst,prerm,postrm}
+install -D -t "$root/DEBIAN" debian/{preinst,postinst,prerm,postrm}
 sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/" debian/control >"$root/DEBIAN/control"
 mkdir -p "$output_directory"
 package=$output_directory/twindisk_${version}_$architecture.deb

@@ -21,7 +21,7 @@ func newNodeCommand() *cobra.Command {
 			return err
 		}
 		if !check {
-			return node.Run(cmd.Context(), local.config)
+			return runPreviousIfUnconverted(cmd, node.Run(cmd.Context(), local.config))
 		}
 		if err := checkNodeFiles(local.config); err != nil {
 			return err

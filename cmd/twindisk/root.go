@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newRejoinCommand(),
 		newConfirmPairCommand(),
 		newNodeCommand(),
+		newConvertCommand(),
 		newFDStoreCommand(),
 		newHookServiceCommand(),
 		newDemoCommand(),

@@ -15,6 +15,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/storage/wal"
 )
 
 // DegradedWrites says whether a sole in-sync node accepts writes.
@@ -76,6 +77,8 @@ type Node struct {
 	VerifyRate        Size `toml:"verify_rate,omitzero"`
 	BufferPoolSize    Size `toml:"buffer_pool_size,omitzero"`
 	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
+	// LogSize applies when the log is created. It is 0 for a size that suits the file system.
+	LogSize Size `toml:"log_size,omitzero"`
 
 	// Each hook is an argument vector, or empty.
 	OnPromote    []string      `toml:"on_promote,omitempty"`
@@ -184,6 +187,10 @@ func (n *Node) Validate() error {
 	}
 	if n.VerifyRate != 0 {
 		problems = append(problems, checkSize("verify_rate", n.VerifyRate, units.MiB))
+	}
+	if n.LogSize != 0 && (n.LogSize < wal.MinSize || n.LogSize > wal.MaxSize || n.LogSize%block.Size != 0) {
+		problems = append(problems, fmt.Errorf("log_size must be a multiple of 4KiB from %s to %s, got %d bytes",
+			units.BytesSize(wal.MinSize), units.BytesSize(wal.MaxSize), n.LogSize))
 	}
 	if n.HookRetries < 0 {
 		problems = append(problems, fmt.Errorf("hook_retries must not be negative, got %d", n.HookRetries))

@@ -101,6 +101,9 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.claimDirectories(ctx); err != nil {
 		return err
 	}
+	if _, err := n.convertStore(ctx, false); err != nil {
+		return err
+	}
 	// Its threads copy the descriptors of the locks, which therefore outlast a killed process's disk operations.
 	sentinels, err := transport.StartSentinelHolder()
 	if err != nil {
@@ -207,25 +210,33 @@ func (n *node) claimDirectories(ctx context.Context) error {
 	return nil
 }
 
+func newRandom() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+func (n *node) openRunDirectory() (store.RunDirectory, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return store.RunDirectory{Path: n.config.VolatileDirectory(), BootID: string(bootID)}, err
+}
+
 // openStorage returns the options that need no network.
 func (n *node) openStorage() (options pair.Options, err error) {
 	settings := n.config
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	options = pair.Options{
 		HardwareID: readHardwareID(),
 		PairName:   settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
 		HasQuorumHook: len(settings.OnQuorum) > 0,
 		RequiresPeer:  settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
-		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: rand.New(rand.NewChaCha8(seed)), WallClock: time.Now,
+		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: newRandom(), WallClock: time.Now,
 	}
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	runDirectory, err := n.openRunDirectory()
 	if err != nil {
 		return options, err
 	}
-	options.BootID = string(bootID)
-	options.Volatile = store.RunDirectory{Path: settings.VolatileDirectory(), BootID: options.BootID}
+	options.Volatile, options.BootID, options.LogSize = runDirectory, runDirectory.BootID, chooseLogSize(settings)
 	if err = options.CreatePools(int64(settings.BufferPoolSize)); err != nil {
 		return options, err
 	}
@@ -237,7 +248,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	options.OnResyncChange(false)
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
 	cpu.StartPlacement()
-	options.Executor, options.GroupLogLoop = n.loops.NewBackgroundLoop(), n.loops.NewBackgroundLoop()
+	options.Executor = n.loops.NewBackgroundLoop()
 	options.NewExecutor = func() eventloop.Executor { return n.loops.NewLoop() }
 	disk, err := store.NewDisk()
 	if err != nil {
@@ -247,8 +258,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	if err = disk.PrepareMetadataDirectory(settings.MetadataDirectory()); err != nil {
 		return options, err
 	}
-	options.Files, options.ReserveSpace = wrapFileSystem(options.Files, settings), disk.ReserveSpace
-	options.FileSystemBytes = getFileSystemBytes(settings.MetadataDirectory())
+	options.Files = wrapFileSystem(options.Files, settings)
 	return options, nil
 }
 

@@ -11,9 +11,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/replica"
+	"twindisk/internal/storage/wal"
 )
 
 const spaceInterval = time.Second
@@ -99,9 +102,10 @@ func (m *spaceMonitor) fillStatus(status *admin.Status) {
 	}
 }
 
-// getFileSystemBytes returns the size of the file system of directory, or 0 after an error.
-func getFileSystemBytes(directory string) int64 {
+// chooseLogSize returns log_size. By default, the log's two files take at most a sixteenth of their file system.
+func chooseLogSize(settings *config.Node) int64 {
 	var fileSystem unix.Statfs_t
-	_ = unix.Statfs(directory, &fileSystem)
-	return int64(fileSystem.Blocks) * fileSystem.Bsize
+	_ = unix.Statfs(settings.MetadataDirectory(), &fileSystem) // Without a size, as on ramfs, there is no limit.
+	limit := cmp.Or(int64(fileSystem.Blocks)*fileSystem.Bsize/32/block.Size*block.Size, replica.DefaultLogSize)
+	return cmp.Or(int64(settings.LogSize), min(max(limit, wal.MinSize), replica.DefaultLogSize))
 }

@@ -37,9 +37,7 @@ type descriptor struct {
 	onScanError func(offset int64, err error)
 	// wasFull is shared by the files of a Disk. It means that retries have ended with ENOSPC.
 	wasFull *atomic.Bool
-	// reserve is nil except for metadata.
-	reserve *reserve
-	// punchReserve is nil except for other files on the XFS that holds the reserve.
+	// punchReserve is nil except on the XFS that holds the reserve.
 	punchReserve *reserve
 }
 
@@ -47,9 +45,6 @@ type descriptor struct {
 func (d *descriptor) perform(op *Op) error {
 	for {
 		err := d.dispatch(op)
-		if errors.Is(err, unix.ENOSPC) && d.reserve != nil && (op.Kind == Write || op.Kind == WriteZeros) {
-			err = d.reserve.retryWithSpace(max(op.Length, op.GetDataLength()), true, func() error { return d.dispatch(op) }, err)
-		}
 		if errors.Is(err, unix.ENOSPC) && d.isStillFull() {
 			return errStillFull
 		} else if !errors.Is(err, unix.EINTR) {

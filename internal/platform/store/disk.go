@@ -99,8 +99,8 @@ func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File
 	if medium != memoryFile && executor != d.ControlLoop {
 		queue = d.getQueue(executor.(*eventloop.Loop))
 	}
-	opened := &descriptor{fd: fd, medium: medium, zeros: d.zeros, wasFull: &d.wasFull, reserve: d.reserve.addFile(path), overwrites: newOverwriteDetector(fd, medium)}
-	if opened.reserve == nil && opened.overwrites != nil && d.reserve.sharesFileSystem(fd) {
+	opened := &descriptor{fd: fd, medium: medium, zeros: d.zeros, wasFull: &d.wasFull, overwrites: newOverwriteDetector(fd, medium)}
+	if opened.overwrites != nil && d.reserve.sharesFileSystem(fd) {
 		opened.punchReserve = &d.reserve
 	}
 	return newFile(path, opened, queue, executor), nil

@@ -104,7 +104,6 @@ func (f *file) Submit(op *Op) {
 
 // Close implements File.
 func (f *file) Close() error {
-	f.descriptor.reserve.removeFile()
 	if err := unlockAndClose(f.descriptor.fd); err != nil {
 		return fmt.Errorf("close %s: %w", f.path, err)
 	}

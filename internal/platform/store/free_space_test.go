@@ -12,5 +12,4 @@ func TestFileSystemWithoutASizeIsNotFull(t *testing.T) {
 	freeBytes, err := (&Disk{}).GetFreeBytes(directory)
 	require.NoError(t, err)
 	require.Equal(t, int64(unlimitedBytes), freeBytes)
-	require.Positive(t, (&reserve{directory: directory}).getUsableBytes())
 }

@@ -17,9 +17,6 @@ func TestDiscardFreesSpaceOnXFSWithoutFreeBlocks(t *testing.T) {
 	metadataDirectory, path := filepath.Join(directory, "metadata"), filepath.Join(directory, "sparse")
 	require.NoError(t, os.Mkdir(metadataDirectory, 0o700))
 	require.NoError(t, f.disk.PrepareMetadataDirectory(metadataDirectory))
-	for _, name := range []string{"log", "table"} {
-		f.openFile(filepath.Join(metadataDirectory, name), 0)
-	}
 	sparse, thick := f.openFile(path, sparseSize), f.openFile(filepath.Join(directory, "thick"), thickSize)
 	f.requireSuccess(sparse, &Op{Kind: Write, Data: allocateBuffer(t, sparseSize, 1)})
 	f.requireSuccess(thick, &Op{Kind: Allocate, Length: thickSize})

@@ -7,9 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,25 +18,19 @@ const (
 	reserveSlack = 64 << 10
 	// minReserveSize is increased by twice the size of the largest file that was replaced, for a file and its mirror.
 	minReserveSize = 512 << 10
-	// Each open file in the metadata directory adds growthAllowance, so that a full node can store the checksums of the resync that frees its space.
-	growthAllowance, maxGrowthReserve = 512 << 10, 256 << 20
+	// punchAllowance is what discards may borrow on a full XFS, which returns it only once they have freed enough.
+	punchAllowance = 1 << 20
 )
 
 // temporaryNamePattern matches the files that replaceFile creates.
 var temporaryNamePattern = regexp.MustCompile(`^\..+\.[0-9]+$`)
 
-// reserve is an allocated file whose space the metadata gets on a full file system. WriteFile only borrows it.
+// reserve is an allocated file whose space WriteFile borrows on a full file system.
 type reserve struct {
 	mutex sync.Mutex
 	// file is nil before PrepareMetadataDirectory. It has size bytes, of which only WriteFile may use replacementSize.
 	file                  *os.File
 	size, replacementSize int64
-	// stateSize is the sum of stateSizes, by volume ID. Only WriteFile may use it too.
-	stateSize  int64
-	stateSizes map[uint64]int64
-	// directory does not change once files are open, and openCount counts those within it.
-	directory string
-	openCount atomic.Int64
 }
 
 // PrepareMetadataDirectory removes the temporary files that a crash has left below directory, and reserves
@@ -56,7 +48,6 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 	if err != nil {
 		return fmt.Errorf("remove temporary files: %w", err)
 	}
-	d.reserve.directory, d.reserve.stateSizes = filepath.Clean(directory)+string(filepath.Separator), map[uint64]int64{}
 	if err := d.spare.create(directory); err != nil {
 		return err
 	}
@@ -80,32 +71,13 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 	return nil
 }
 
-// addFile returns the reserve for a file that is being opened, or nil if that is no metadata.
-func (r *reserve) addFile(path string) *reserve {
-	if r.directory == "" || !strings.HasPrefix(filepath.Clean(path), r.directory) {
-		return nil
-	}
-	r.openCount.Add(1)
-	r.refill(0)
-	return r
-}
-
-// removeFile follows addFile. r may be nil.
-func (r *reserve) removeFile() {
-	if r != nil {
-		r.openCount.Add(-1)
-	}
-}
-
 // sharesFileSystem reports that the reserve is on the file system of fd.
 func (r *reserve) sharesFileSystem(fd int) bool {
 	var own, other unix.Stat_t
 	return r.file != nil && unix.Fstat(int(r.file.Fd()), &own) == nil && unix.Fstat(fd, &other) == nil && own.Dev == other.Dev
 }
 
-func (r *reserve) getTargetSize() int64 {
-	return r.replacementSize + r.stateSize + min(r.openCount.Load()*growthAllowance, maxGrowthReserve)
-}
+func (r *reserve) getTargetSize() int64 { return r.replacementSize + punchAllowance }
 
 // refill allocates as much of the reserve as fits, after a file of contentSize bytes was written.
 func (r *reserve) refill(contentSize int64) {
@@ -132,14 +104,14 @@ func (r *reserve) allocate(targetSize int64) {
 
 // retryWithSpace frees space for contentSize bytes, runs replace, and takes back the space
 // that the replaced file has freed. It repeats that if another writer took the space first.
-// With isGrowth, the space does not return, so enough for the replacements stays.
-func (r *reserve) retryWithSpace(contentSize int64, isGrowth bool, replace func() error, fullErr error) error {
+// With isPunch, the space may not return, so enough for the replacements stays.
+func (r *reserve) retryWithSpace(contentSize int64, isPunch bool, replace func() error, fullErr error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer r.allocate(r.getTargetSize())
 	var minSize int64
-	if isGrowth {
-		minSize = r.replacementSize + r.stateSize
+	if isPunch {
+		minSize = r.replacementSize
 	}
 	err := fullErr
 	for errors.Is(err, unix.ENOSPC) && r.size > minSize {

@@ -110,25 +110,6 @@ func TestDiskThatIsStillFullIsNotRetried(t *testing.T) {
 	}
 }
 
-func TestMetadataGrowsIntoTheReserve(t *testing.T) {
-	f, root := newFixture(t), mountDirectory(t, "tmpfs", "tmpfs", "size=4m")
-	directory := filepath.Join(root, "metadata")
-	require.NoError(t, os.Mkdir(directory, 0o700))
-	require.NoError(t, f.disk.PrepareMetadataDirectory(directory))
-	catalogPath := filepath.Join(directory, "catalog")
-	require.NoError(t, f.disk.WriteFile(catalogPath, []byte("old")))
-	log, image := f.openFile(filepath.Join(directory, "log"), imageSize), f.openFile(filepath.Join(root, "image"), imageSize)
-	requireNoSpace := func(file File) {
-		op := &Op{Kind: WriteZeros, Length: imageSize}
-		f.runOps(file, op)
-		require.ErrorIs(t, op.Err, unix.ENOSPC)
-	}
-	requireNoSpace(image)
-	f.requireSuccess(log, &Op{Kind: WriteZeros, Length: growthAllowance / 2})
-	requireNoSpace(log)
-	require.NoError(t, f.disk.WriteFile(catalogPath, []byte("new")), "growth must leave space for replacements")
-}
-
 func TestFrozenFileSystemDoesNotBlockTheControlLoop(t *testing.T) {
 	directory, f := mountNewFileSystem(t, "ext4", 64<<20), newFixture(t)
 	f.disk.ControlLoop = f.loop

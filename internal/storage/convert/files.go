@@ -127,7 +127,7 @@ func (c *converter) listOldPaths() ([]string, error) {
 		return slices.ContainsFunc(oldSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) })
 	})
 	groupPaths, groupErr := c.listPaths(c.MetadataDirectory, func(name string) bool {
-		return strings.HasPrefix(name, groupLogName)
+		return strings.HasPrefix(name, GroupLogName)
 	})
 	return append(volumePaths, groupPaths...), errors.Join(volumeErr, groupErr)
 }

@@ -12,10 +12,12 @@ import (
 	"twindisk/internal/base/task"
 )
 
+// GroupLogName starts the names of the files in which formats 3 and 4 keep writes that the images lack.
+const GroupLogName = "group-log"
+
 // The group log of formats 2 to 4 has the newest entries of all write logs, and a sole node's payloads. Each of its
 // three files has five segments, and each segment holds the batches of one generation.
 const (
-	groupLogName                      = "group-log"
 	segmentCount, segmentSize         = 5, 16 << 20
 	batchHeaderSize, recordHeaderSize = 36, 25
 
@@ -37,7 +39,7 @@ type groupLog struct {
 // readGroupLog returns the newest generation. It refuses a payload that an image may lack.
 func (c *converter) readGroupLog(t *task.Task) (groupLog, error) {
 	generations := generationMap{}
-	err := c.readCopies(t, c.getPath(groupLogName), []string{"", ".mirror", ".mirror2"}, func(file *oldFile) error {
+	err := c.readCopies(t, c.getPath(GroupLogName), []string{"", ".mirror", ".mirror2"}, func(file *oldFile) error {
 		return generations.readFile(t, file, xxh3.HashString(c.DiskID))
 	})
 	if err != nil {

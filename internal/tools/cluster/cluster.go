@@ -46,6 +46,9 @@ type Options struct {
 	Configure func(*config.Node)
 }
 
+// A pair whose volumes have less than smallPairBytes gets a smaller log, so that many such pairs fit on one machine.
+const smallPairBytes, smallPairLogSize = 16 << 30, 8 << 20
+
 // FormatPairName returns pair0, pair1, and so on.
 func FormatPairName(index int) string { return fmt.Sprintf("pair%d", index) }
 
@@ -178,6 +181,9 @@ func createFiles(fleet provision.Fleet, options Options) error {
 			Name: FormatPairName(index), Addresses: [2]string(addresses[2*index:]), DataDirectory: ".", RunDirectory: ".",
 			Configure: func(node *config.Node) {
 				node.Plaintext, node.VerifyRate = options.Plaintext, config.Size(options.VerifyRate)
+				if int64(options.Volumes)*options.VolumeSize < smallPairBytes {
+					node.LogSize = smallPairLogSize
+				}
 				if options.Configure != nil {
 					options.Configure(node)
 				}
