@@ -291,6 +291,23 @@ func TestInterruptedWritesAreDecided(t *testing.T) {
 	}
 }
 
+// After a crash, format 1 drops the checksums of each marked region. Damage there must not replace the peer's copy.
+func TestSuspectBlocksOfFormat1AreNotTrusted(t *testing.T) {
+	f := newFixture(t, 1, "degraded", nodeA, 1)
+	whole := rangeset.Range{Count: 64}
+	require.True(t, f.editEnvelopes(".state", stateMagic, `"suspect":"[^"]*"`, fmt.Sprintf(`"suspect":%q`, encodeSet(whole))))
+	for _, path := range f.listPaths(".summary") {
+		summary, _, err := envelope.Decode(summaryMagic, f.readFile(path))
+		require.NoError(t, err)
+		const unknownSegment = "\x00\x00\x00\x00\x00\x00\x01"
+		f.writeFile(path, encodeEnvelope(summaryMagic, 1, append(summary[:16], unknownSegment...)))
+	}
+	f.requireRefusal(ErrUnresolved, "64 blocks that a crash has interrupted")
+	f.options.AllowsUnresolved = true
+	blocks := []rangeset.Range{whole}
+	require.Equal(t, convertedVolume{Dirty: blocks, Bad: blocks, Unknown: blocks}, f.requireConversion().volumes["vm01"])
+}
+
 func TestMembershipIsMigrated(t *testing.T) {
 	for _, test := range []struct {
 		format               uint32

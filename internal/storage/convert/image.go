@@ -148,7 +148,7 @@ func (p *comparison) convertSum(index int64, old checksum.Sum, content blockCont
 		sums = sums[:1]
 	}
 	switch {
-	case old == checksum.Unknown || old != checksum.Lost && !isLegacy && !isDoubtful:
+	case !isDoubtful && (old == checksum.Unknown || old != checksum.Lost && !isLegacy):
 		return old
 	case old == checksum.Lost || isLegacy && p.bad.Contains(index): // Another version may have the same CRC32C.
 	case content.isUnreadable && !isDoubtful:
