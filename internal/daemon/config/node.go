@@ -27,6 +27,17 @@ const (
 	RefuseDegradedWrites DegradedWrites = "refuse"
 )
 
+// DegradedFlush says what a flush waits for on a node that serves alone.
+type DegradedFlush string
+
+// The values of DegradedFlush.
+const (
+	// WitnessDegradedFlush also waits until the witness holds the log's position, which exposes every later restore.
+	WitnessDegradedFlush DegradedFlush = "witness"
+	// LocalDegradedFlush saves that round trip, but a restored node may then serve old data. It suits a distant witness.
+	LocalDegradedFlush DegradedFlush = "local"
+)
+
 // Polling trades a node's CPU time against its latency.
 type Polling string
 
@@ -69,6 +80,7 @@ type Node struct {
 	IOHoldTimeout   time.Duration  `toml:"io_hold_timeout,omitzero"`
 	DiskTimeout     time.Duration  `toml:"disk_timeout,omitzero"`
 	DegradedWrites  DegradedWrites `toml:"degraded_writes,omitempty"`
+	DegradedFlush   DegradedFlush  `toml:"degraded_flush,omitempty"`
 	Polling         Polling        `toml:"polling,omitempty"`
 
 	VerifyPeriod time.Duration `toml:"verify_period,omitzero"`
@@ -108,6 +120,7 @@ func NewDefaultNode() *Node {
 		IOHoldTimeout:     15 * time.Second,
 		DiskTimeout:       5 * time.Second,
 		DegradedWrites:    AllowDegradedWrites,
+		DegradedFlush:     WitnessDegradedFlush,
 		Polling:           BalancedPolling,
 		VerifyPeriod:      24 * time.Hour,
 		BufferPoolSize:    64 * units.MiB,
@@ -181,6 +194,9 @@ func (n *Node) Validate() error {
 	}
 	if n.DegradedWrites != AllowDegradedWrites && n.DegradedWrites != RefuseDegradedWrites {
 		problems = append(problems, fmt.Errorf(`degraded_writes must be "allow" or "refuse", got %q`, n.DegradedWrites))
+	}
+	if n.DegradedFlush != WitnessDegradedFlush && n.DegradedFlush != LocalDegradedFlush {
+		problems = append(problems, fmt.Errorf(`degraded_flush must be "witness" or "local", got %q`, n.DegradedFlush))
 	}
 	if n.Polling != BalancedPolling && n.Polling != LowestLatencyPolling && n.Polling != NoPolling {
 		problems = append(problems, fmt.Errorf(`polling must be "balanced", "lowest-latency" or "off", got %q`, n.Polling))

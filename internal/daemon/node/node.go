@@ -228,8 +228,8 @@ func (n *node) openStorage() (options pair.Options, err error) {
 		HardwareID: readHardwareID(),
 		PairName:   settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
-		HasQuorumHook: len(settings.OnQuorum) > 0,
-		RequiresPeer:  settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
+		HasQuorumHook: len(settings.OnQuorum) > 0, HasLocalDegradedFlush: settings.DegradedFlush == config.LocalDegradedFlush,
+		RequiresPeer: settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
 		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: newRandom(), WallClock: time.Now,
 	}
 	runDirectory, err := n.openRunDirectory()

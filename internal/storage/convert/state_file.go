@@ -24,23 +24,25 @@ const (
 
 // stateFile is a volume's state file: a line of JSON, and from format 2 on the checksum table's summary.
 type stateFile struct {
-	VolumeID           uint64            `json:"volume_id"`
-	DiskID             string            `json:"disk"`
-	Generation         uint64            `json:"generation"`
-	BlockCount         int64             `json:"block_count"`
-	Log                logLayout         `json:"log"`
-	IsConnected        bool              `json:"is_connected"`
-	HasLostWrites      bool              `json:"has_lost_writes"`
-	StaleTablePosition uint64            `json:"stale_table_position"`
-	Stage              volumestate.Stage `json:"stage"`
-	Sets               [][]byte          `json:"sets"`
-	Entries            []byte            `json:"entries"`
-	LegacySums         []byte            `json:"legacy_sums"`
-	UnconfirmedSums    []byte            `json:"unconfirmed_sums"`
-	SavedBlocks        []json.RawMessage `json:"saved_blocks"`
-	UnkeptBlocks       []json.RawMessage `json:"unkept_blocks"`
-	ChangeToken        string            `json:"change_token"`
-	UncheckedBlocks    []byte            `json:"unchecked_blocks"`
+	VolumeID           uint64                          `json:"volume_id"`
+	DiskID             string                          `json:"disk"`
+	Generation         uint64                          `json:"generation"`
+	BlockCount         int64                           `json:"block_count"`
+	Log                logLayout                       `json:"log"`
+	IsConnected        bool                            `json:"is_connected"`
+	HasLostWrites      bool                            `json:"has_lost_writes"`
+	StaleTablePosition uint64                          `json:"stale_table_position"`
+	Stage              volumestate.Stage               `json:"stage"`
+	Sets               [][]byte                        `json:"sets"`
+	Entries            []byte                          `json:"entries"`
+	LegacySums         []byte                          `json:"legacy_sums"`
+	UnconfirmedSums    []byte                          `json:"unconfirmed_sums"`
+	SavedBlocks        []json.RawMessage               `json:"saved_blocks"`
+	UnkeptBlocks       []json.RawMessage               `json:"unkept_blocks"`
+	ChangeToken        string                          `json:"change_token"`
+	UncheckedBlocks    []byte                          `json:"unchecked_blocks"`
+	NewestWrites       [32]uint32                      `json:"newest_writes"`
+	Image              struct{ Path, Identity string } `json:"image"`
 	format1Sets
 
 	format  uint32

@@ -3,6 +3,7 @@ package convert
 import (
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -51,6 +52,10 @@ func (c *converter) writeVolume(t *task.Task, log *replica.Store, v *oldVolume) 
 	}
 	state.Header = log.NewHeader()
 	state.Position, state.Condition, state.Stage = firstPosition, v.condition, v.state.Stage
+	state.NewestWrites = v.state.NewestWrites
+	if image := v.state.Image; image.Path != "" && v.entry.Paths[c.Node] == "" {
+		state.Image = volumestate.ImageFile{Name: filepath.Base(image.Path), Identity: image.Identity}
+	}
 	if err = fillTable(t, v, state); err == nil {
 		state.Dirty.AddSet(&v.dirty)
 		state.Bad.AddSet(&v.bad)
