@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"hash/crc32"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/mirror/divergence"
-	"twindisk/internal/storage/checksum"
 	"twindisk/test/pairtest"
 )
 
@@ -25,7 +25,8 @@ func buildCollision(t *testing.T, content []byte) []byte {
 	for offset, bits := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} { // The polynomial of CRC32C.
 		colliding[1024+offset] ^= bits
 	}
-	require.Equal(t, checksum.ComputeLegacy(content), checksum.ComputeLegacy(colliding))
+	castagnoli := crc32.MakeTable(crc32.Castagnoli)
+	require.Equal(t, crc32.Checksum(content, castagnoli), crc32.Checksum(colliding, castagnoli))
 	return colliding
 }
 

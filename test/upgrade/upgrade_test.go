@@ -19,8 +19,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/mirror/divergence"
-	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/format4/statefile"
+	"twindisk/internal/tools/cluster"
 	"twindisk/internal/tools/provision"
 	"twindisk/test/pairtest"
 	"twindisk/test/program"
@@ -101,6 +100,32 @@ func requireContent(t *testing.T, p *pairtest.Pair, scenario scenario) {
 	}
 }
 
+func getFormat(archivePath string) int {
+	return slices.Index([]string{1: "0.2.1", "format-2", "format-3", "format-4"}, filepath.Base(filepath.Dir(archivePath)))
+}
+
+// recoverWithPreviousRelease leaves both nodes stopped cleanly in their format.
+func recoverWithPreviousRelease(t *testing.T, p *pairtest.Pair, state state, format int) {
+	previous := pairtest.BuildRelease(t, format)
+	p.InstallOver(previous)
+	switch {
+	case state != degradedCrashed:
+		p.StartPrevious(pairtest.Nodes...)
+	case format == 1: // Only a resync replaces the checksums that its crash has dropped.
+		p.StartPrevious(nodeA)
+		p.SetSmallLog(false, nodeB)
+		_, err := cluster.StartNode(previous, p.GetPath(nodeB, "node.toml"))
+		require.NoError(t, err)
+	default:
+		p.StartPrevious(nodeA)
+		p.StopNodes(syscall.SIGTERM, nodeA)
+		return
+	}
+	p.AwaitInSync()
+	p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
+	p.SetSmallLog(true, pairtest.Nodes...)
+}
+
 func checkArchive(t *testing.T, scenario scenario, archivePath string) {
 	p := restoreArchive(t, archivePath, scenario.rebootedNodes)
 	if scenario.isUnflushed {
@@ -111,18 +136,16 @@ func checkArchive(t *testing.T, scenario scenario, archivePath string) {
 		output, _ := exec.Command(p.Executable, "fleet", "status", "--json", "--config", provision.Fleet(p.Directory).OperatorConfigPath()).Output() // The pair is down, which is a finding.
 		return strings.Contains(string(output), `"pair0"`)
 	})
+	if scenario.hasCrashed {
+		recoverWithPreviousRelease(t, p, scenario.state, getFormat(archivePath))
+	}
 	p.StartNodes(nodeB)
 	p.WaitUntil("node b reaches the witness", func() bool { return p.GetStatus(nodeB).WitnessReachable })
 	p.StartNodes(nodeA)
 
 	requireContent(t, p, scenario)
 	awaitCheckedImages(p, p.AwaitInSync())
-	p.WaitUntil("the check has converted every checksum", func() bool {
-		return !slices.ContainsFunc(listFiles(t, p.GetPath(nodeA, "../?/metadata/volumes/*.state")), func(path string) bool {
-			payload, version, _ := envelope.Decode(statefile.Magic, []byte(pairtest.ReadText(path)))
-			return version < envelope.FormatVersion || bytes.Contains(payload, []byte(`_sums"`))
-		})
-	})
+	require.True(t, p.IsConverted(nodeA) && p.IsConverted(nodeB))
 	require.Contains(t, []int{0, 1}, p.StartCommand(p.AwaitInSync(), "verify", "run").AwaitExitCode())
 	p.RequireIdentical("vm00", "vm01")
 	p.MakePrimary(nodeB)
@@ -144,11 +167,6 @@ func checkArchive(t *testing.T, scenario scenario, archivePath string) {
 			isOfLateWrite := report.FirstBlock >= firstLateBlock && report.FirstBlock+report.BlockCount <= firstLateBlock+lateBlockCount
 			if isOfLateWrite && scenario.isUnflushed && len(scenario.rebootedNodes) > 0 {
 				continue // Format 1 has no record that would explain the lost write.
-			}
-			if scenario.isDegraded && scenario.hasCrashed && strings.Contains(archivePath, "0.2.1") && report.Cause == divergence.Unverified {
-				// Format 1 has no checksum of a sole node's last writes, and so cannot tell them from damage.
-				require.True(t, isOfLateWrite || scenario.isResyncing, "%+v", report)
-				continue
 			}
 			require.True(t, report.Repaired && report.Cause == divergence.ChecksumMismatch && report.Length == block.Size, "%+v", report)
 			reportedBlocks = append(reportedBlocks, report.FirstBlock)
