@@ -15,6 +15,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/storage/wal"
 )
 
 // DegradedWrites says whether a sole in-sync node accepts writes.
@@ -24,6 +25,17 @@ type DegradedWrites string
 const (
 	AllowDegradedWrites  DegradedWrites = "allow"
 	RefuseDegradedWrites DegradedWrites = "refuse"
+)
+
+// DegradedFlush says what a flush waits for on a node that serves alone.
+type DegradedFlush string
+
+// The values of DegradedFlush.
+const (
+	// WitnessDegradedFlush also waits until the witness holds the log's position, which exposes every later restore.
+	WitnessDegradedFlush DegradedFlush = "witness"
+	// LocalDegradedFlush saves that round trip, but a restored node may then serve old data. It suits a distant witness.
+	LocalDegradedFlush DegradedFlush = "local"
 )
 
 // Polling trades a node's CPU time against its latency.
@@ -68,6 +80,7 @@ type Node struct {
 	IOHoldTimeout   time.Duration  `toml:"io_hold_timeout,omitzero"`
 	DiskTimeout     time.Duration  `toml:"disk_timeout,omitzero"`
 	DegradedWrites  DegradedWrites `toml:"degraded_writes,omitempty"`
+	DegradedFlush   DegradedFlush  `toml:"degraded_flush,omitempty"`
 	Polling         Polling        `toml:"polling,omitempty"`
 
 	VerifyPeriod time.Duration `toml:"verify_period,omitzero"`
@@ -76,6 +89,8 @@ type Node struct {
 	VerifyRate        Size `toml:"verify_rate,omitzero"`
 	BufferPoolSize    Size `toml:"buffer_pool_size,omitzero"`
 	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
+	// LogSize applies when the log is created. It is 0 for a size that suits the file system.
+	LogSize Size `toml:"log_size,omitzero"`
 
 	// Each hook is an argument vector, or empty.
 	OnPromote    []string      `toml:"on_promote,omitempty"`
@@ -105,6 +120,7 @@ func NewDefaultNode() *Node {
 		IOHoldTimeout:     15 * time.Second,
 		DiskTimeout:       5 * time.Second,
 		DegradedWrites:    AllowDegradedWrites,
+		DegradedFlush:     WitnessDegradedFlush,
 		Polling:           BalancedPolling,
 		VerifyPeriod:      24 * time.Hour,
 		BufferPoolSize:    64 * units.MiB,
@@ -179,11 +195,18 @@ func (n *Node) Validate() error {
 	if n.DegradedWrites != AllowDegradedWrites && n.DegradedWrites != RefuseDegradedWrites {
 		problems = append(problems, fmt.Errorf(`degraded_writes must be "allow" or "refuse", got %q`, n.DegradedWrites))
 	}
+	if n.DegradedFlush != WitnessDegradedFlush && n.DegradedFlush != LocalDegradedFlush {
+		problems = append(problems, fmt.Errorf(`degraded_flush must be "witness" or "local", got %q`, n.DegradedFlush))
+	}
 	if n.Polling != BalancedPolling && n.Polling != LowestLatencyPolling && n.Polling != NoPolling {
 		problems = append(problems, fmt.Errorf(`polling must be "balanced", "lowest-latency" or "off", got %q`, n.Polling))
 	}
 	if n.VerifyRate != 0 {
 		problems = append(problems, checkSize("verify_rate", n.VerifyRate, units.MiB))
+	}
+	if n.LogSize != 0 && (n.LogSize < wal.MinSize || n.LogSize > wal.MaxSize || n.LogSize%block.Size != 0) {
+		problems = append(problems, fmt.Errorf("log_size must be a multiple of 4KiB from %s to %s, got %d bytes",
+			units.BytesSize(wal.MinSize), units.BytesSize(wal.MaxSize), n.LogSize))
 	}
 	if n.HookRetries < 0 {
 		problems = append(problems, fmt.Errorf("hook_retries must not be negative, got %d", n.HookRetries))
