@@ -31,7 +31,7 @@ Package `replica` encodes them. Each has a kind, flags, a volume ID, a write pos
 | `clean` | The peer has these blocks | They leave the dirty set |
 | `hole` | The blocks are holes on both nodes | A missing checksum becomes that of zeros |
 | `advance` | A new series of positions starts | Raises the position |
-| `condition` | The replica's condition changes | One that needs a full comparison makes every block dirty, and ends the open records |
+| `dirty`, `finish` | An adoption starts; guests may use the volume | The blocks become dirty; the stage changes |
 
 **The table is table B's previous checksum E.** It never has the checksum of a block's newest open record, so no write looks E up, and no
 record stores it. The table takes a checksum when the record is closed in memory, which may precede the close entry. After a power loss
@@ -53,17 +53,20 @@ that is 500,000 records to hold and to exchange at a connection, and a checkpoin
 - A sole node marks a block dirty when it closes the record. So a resync compares both dirty sets and both nodes' open records.
 
 A checkpoint is then local, and needs no message. A payload record is closed before the peer has it, so it is kept, offered for adoption
-and carried forward like an open one until the peer confirms it.
+and stored by checkpoints like an open one until the peer confirms it.
 
 ## Checkpoints
 
-When half of the ring is unretired, at a start and at a clean stop, `replica.Store` has each replica store its state. `ReplayOffset` is the batch of its
-oldest open record, or else the log's durable end. The log is then retired up to the lowest offset. A replay of entries that the state already
-covers is harmless. A checkpoint needs no space in the ring, so a full ring cannot block it.
+When half of the ring is unretired, at a start and at a clean stop, `replica.Store` has each replica store its state, **with its open and pending
+records.** `ReplayOffset` is the log's durable end at that instant, and the log is then retired up to the lowest offset. A replay of entries that the
+state already covers is harmless. A checkpoint waits for neither the ring nor the image. A replica's condition changes only by a checkpoint.
 
-An open record in the older half of the log is appended again, under its position. So neither a stalled image nor an unreadable block pins the ring.
+| Rejected | Why |
+|---|---|
+| A marker entry for each checkpoint, from which a replay starts | A crash with a full ring leaves no room for the next marker |
+| Appending old open records again, with `ReplayOffset` at the oldest. This was built first | It deadlocked in the simulator, with 40 volumes, a ring of 256 KiB and a stalled image: close entries used up the last quarter while an old record pinned the start. Its guards took 60 more lines |
 
-Rejected: a marker entry for each checkpoint, from which a replay starts. It is simpler, but a crash with a full ring leaves no room for the next marker.
+The state has 32 KiB for those records. More need free space, and on a full disk the checkpoint fails until enough writes have ended.
 
 ## Who owns what
 
@@ -106,7 +109,7 @@ except `Outdated`, whose differences the peer's dirty set has.
 
 | Feature | Where it goes |
 |---|---|
-| Payloads | A `record` with the log entry's payload. `Apply` chooses the path, and `Write.IsClosed` tells the reply. Pending payloads hold `ReplayOffset` back like open records. A write-back is synced before its record leaves |
+| Payloads | A `record` with the log entry's payload. `Apply` chooses the path, and `Write.IsClosed` tells the reply. A pending payload holds `ReplayOffset` back, or is appended again, until its write-back is synced. That needs a reserve of its own: see the deadlock above |
 | The witness's position | `Store.GetLogPosition` after `Sync`. It includes the run's ID |
 | Tokens and save IDs | One opaque `block.AttachmentValue` with its position in the header and the summary, and an entry kind for it. The higher position wins an adoption. A claim needs no entry that spans volumes, since the claimant repeats it |
 | Backups | An entry kind that starts a set, and `State.Changed`, which closes and settlements mark |

@@ -6,31 +6,32 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
-	"twindisk/internal/storage/wal"
 )
 
 // This file gives each entry its effect, both when it is appended and when it is replayed.
 // A checkpoint may already include later entries, so each effect must bear repeating in the log's order.
 
-// logEntry adds e to the log, and returns the offset of its batch. Without done it is lazy.
-func (r *Replica) logEntry(e *entry, done func(error)) wal.Offset {
+// logEntry adds e to the log. Without done it is lazy.
+func (r *Replica) logEntry(e *entry, done func(error)) {
 	e.volumeID, e.peerPosition = r.volumeID, r.GetPeerPosition()
 	r.encoded = e.appendTo(r.encoded[:0])
 	r.lastOffset = r.writer.Append(r.encoded, nil, done)
-	return r.lastOffset
 }
 
 // commitEntry adds e lazily to the log, and applies it.
-func (r *Replica) commitEntry(e entry) { r.applyEntry(&e, r.logEntry(&e, nil)) }
+func (r *Replica) commitEntry(e entry) {
+	r.logEntry(&e, nil)
+	r.applyEntry(&e)
+}
 
-// applyEntry retains the sums of a record. offset is that of the batch of e.
-func (r *Replica) applyEntry(e *entry, offset wal.Offset) {
+// applyEntry retains the sums of a record.
+func (r *Replica) applyEntry(e *entry) {
 	r.position = max(r.position, e.position)
 	r.NotePeerPosition(e.peerPosition)
 	record := Record{Position: e.position, Blocks: e.blocks, Sums: e.sums}
 	switch e.kind {
 	case kindRecord:
-		r.open.insert(openRecord{Record: record, isAdopted: e.flags&flagAdopted != 0, offset: offset}, r.supersedeRecord)
+		r.open.insert(openRecord{Record: record, isAdopted: e.flags&flagAdopted != 0}, r.supersedeRecord)
 	case kindClose:
 		last := e.position + Position(e.blocks.Count) - 1
 		r.open.removeBetween(e.position, last, func(closed Record) { r.storeResult(closed, e.flags) })

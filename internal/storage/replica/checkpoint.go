@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"twindisk/internal/base/faultpoint"
@@ -10,8 +12,8 @@ import (
 	"twindisk/internal/storage/wal"
 )
 
-// Checkpoint stores the state, and returns the offset from which the replica still needs the log.
-// It needs no space in the log, and does not wait for the image.
+// Checkpoint stores the state with its unclosed records, and returns the offset from which the replica still needs the log.
+// It waits for neither the log nor the image, so neither a full ring nor a stalled image can block it.
 func (r *Replica) Checkpoint(t *task.Task) (wal.Offset, error) {
 	r.checkpointLock.Lock(t)
 	defer r.checkpointLock.Unlock()
@@ -19,26 +21,50 @@ func (r *Replica) Checkpoint(t *task.Task) (wal.Offset, error) {
 }
 
 func (r *Replica) checkpointLocked(t *task.Task) (wal.Offset, error) {
-	r.carryRecords()
-	for r.needsFlush {
-		r.needsFlush = false
-		if err := r.syncLog(t); err != nil {
-			r.needsFlush = true
-			return 0, err
-		}
-	}
-	durable := r.store.log.GetDurable()
-	replayOffset, header := durable.Offset, &r.state.Header
+	durable, header := r.store.log.GetDurable(), &r.state.Header
+	header.Position, header.PeerPosition = uint64(r.position), r.peerPosition.Load()
+	header.ReplayOffset, header.LogRun, header.LogOffset = uint64(durable.Offset), durable.Run, uint64(durable.Offset)
 	if !faultpoint.IsActive("checkpoint-retires-open-records") {
-		for _, record := range r.listUnclosed() {
-			replayOffset = min(replayOffset, *record.offset)
+		r.state.Records = r.encodeUnclosed()
+	}
+	defer r.Image.Stall.End(r.Image.Stall.Begin())
+	return durable.Offset, r.store.countDiskError(r.metadataPrefix, r.state.Store(t))
+}
+
+// encodeUnclosed returns an entry for each open or pending record, after its size, in the order of their positions.
+func (r *Replica) encodeUnclosed() (encoded []byte) {
+	records, pending := slices.Clone(r.open.records), r.pending.Items()
+	for index := range pending {
+		if !pending[index].hasEnded {
+			records = append(records, openRecord{Record: pending[index].getRecord()})
 		}
 	}
-	// The log may have further durable records, whose callbacks have yet to run. They are pending, so a replay finds them.
-	header.Position, header.PeerPosition = uint64(r.getDurablePosition()), r.peerPosition.Load()
-	header.ReplayOffset, header.LogRun, header.LogOffset = uint64(replayOffset), durable.Run, uint64(durable.Offset)
-	defer r.Image.Stall.End(r.Image.Stall.Begin())
-	return replayOffset, r.store.countDiskError(r.metadataPrefix, r.state.Store(t))
+	slices.SortStableFunc(records, func(a, b openRecord) int { return cmp.Compare(a.Position, b.Position) })
+	for _, record := range records {
+		e := entry{kind: kindRecord, position: record.Position, blocks: record.Blocks, sums: record.Sums}
+		if record.isAdopted {
+			e.flags = flagAdopted
+		}
+		encoded = e.appendTo(binary.LittleEndian.AppendUint16(encoded, uint16(entryHeaderSize+sumSize*len(e.sums))))
+	}
+	return encoded
+}
+
+// applyUnclosed opens the records in a result of encodeUnclosed.
+func (r *Replica) applyUnclosed(encoded []byte) error {
+	for len(encoded) > 0 {
+		if len(encoded) < 2 || int(binary.LittleEndian.Uint16(encoded)) > len(encoded)-2 {
+			return errors.New("the checkpoint has a truncated record")
+		}
+		end := 2 + int(binary.LittleEndian.Uint16(encoded))
+		decoded, err := decodeEntry(encoded[2:end])
+		if err != nil {
+			return err
+		}
+		r.applyEntry(&decoded)
+		encoded = encoded[end:]
+	}
+	return nil
 }
 
 // GetCleanStop returns the latest argument of SetCleanStop, in any process.
@@ -46,50 +72,3 @@ func (r *Replica) GetCleanStop() volumestate.CleanStop { return r.state.CleanSto
 
 // SetCleanStop takes effect with the next checkpoint.
 func (r *Replica) SetCleanStop(stop volumestate.CleanStop) { r.state.CleanStop = stop }
-
-// getDurablePosition returns the highest position that no record precedes which may not be durable.
-func (r *Replica) getDurablePosition() Position { return max(r.durablePosition, r.GetClosedPosition()) }
-
-// unclosedRecord is a pending or an open record. It is valid until the replica changes.
-type unclosedRecord struct {
-	Record
-	flags  entryFlags
-	offset *wal.Offset
-}
-
-func (r *Replica) listUnclosed() (records []unclosedRecord) {
-	for index := range r.open.records {
-		found := &r.open.records[index]
-		added := unclosedRecord{Record: found.Record, offset: &found.offset}
-		if found.isAdopted {
-			added.flags = flagAdopted
-		}
-		records = append(records, added)
-	}
-	pending := r.pending.Items()
-	for index := range pending {
-		if found := &pending[index]; !found.hasEnded {
-			records = append(records, unclosedRecord{Record: found.getRecord(), offset: &found.offset})
-		}
-	}
-	return records
-}
-
-// carryRecords appends the unclosed records again if one is in the older half of the log. So neither
-// a stalled image nor an unreadable block keeps the log from reusing its space.
-func (r *Replica) carryRecords() {
-	log, records := r.store.log, r.listUnclosed()
-	start, end, size := log.GetStart(), log.GetEnd(), log.GetSize()
-	isOld := func(record unclosedRecord) bool { return *record.offset < start+(end-start)/2 }
-	if !r.store.isStarted.Load() || int64(end-start) < size/4 || !slices.ContainsFunc(records, isOld) || faultpoint.IsActive("checkpoint-carries-no-record") {
-		return
-	}
-	slices.SortStableFunc(records, func(a, b unclosedRecord) int { return cmp.Compare(a.Position, b.Position) })
-	for _, record := range records {
-		if log.GetFreeBytes() < size/16 {
-			return // An entry beyond the ring's end would wait for this checkpoint.
-		}
-		carried := entry{kind: kindRecord, flags: record.flags, position: record.Position, blocks: record.Blocks, sums: record.Sums}
-		*record.offset, r.needsFlush = r.logEntry(&carried, nil), true
-	}
-}

@@ -68,7 +68,6 @@ func (r *Replica) Adopt(t *task.Task, peer *Summary) error {
 			}
 		}
 		r.commitEntry(entry{kind: kindRecord, flags: flagAdopted, position: record.Position, blocks: record.Blocks, sums: slices.Clone(record.Sums)})
-		r.needsFlush = true
 	}
 	return nil
 }
@@ -119,7 +118,7 @@ func (r *Replica) commitIfRoom(e entry) {
 	if r.store.isStarted.Load() && r.writer.HasRoom() && r.store.GetFailure() == nil {
 		r.commitEntry(e)
 	} else {
-		r.applyEntry(&e, 0) // The next checkpoint stores it.
+		r.applyEntry(&e) // The next checkpoint stores it.
 	}
 }
 

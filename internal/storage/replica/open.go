@@ -121,6 +121,9 @@ func (r *Replica) loadState(t *task.Task, layout Layout, tableID uint64) (loss, 
 	r.position = Position(r.state.Position)
 	r.peerPosition.Store(r.state.PeerPosition)
 	r.condition.Store(uint32(r.state.Condition))
+	if err := r.applyUnclosed(r.state.Records); err != nil {
+		return nil, err
+	}
 	return r.replayLog(t), nil
 }
 
@@ -141,13 +144,12 @@ func (r *Replica) replayLog(t *task.Task) error {
 	}
 	for index, logged := range found.entries {
 		if logged.offset >= wal.Offset(header.ReplayOffset) {
-			r.applyEntry(&logged.entry, logged.offset)
+			r.applyEntry(&logged.entry)
 		}
 		if index%entriesPerTurn == entriesPerTurn-1 {
 			t.Yield()
 		}
 	}
-	r.durablePosition = r.position
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/wal"
 )
 
 // Record announces a write.
@@ -29,8 +28,6 @@ func (r Record) GetSum(index int64) checksum.Sum {
 type openRecord struct {
 	Record
 	isAdopted bool
-	// offset is that of the log's latest batch with the record.
-	offset wal.Offset
 }
 
 // slice returns the part of r for blocks, which lie within r.Blocks.

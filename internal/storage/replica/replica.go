@@ -67,8 +67,8 @@ type Replica struct {
 	// state is nil until Create or Open has succeeded.
 	state  *volumestate.State
 	writer *wal.Writer
-	// position is the highest one that the replica has appended, and durablePosition the highest that is known to be durable.
-	position, durablePosition Position
+	// position is the highest one that the replica has appended or reserved.
+	position Position
 	// peerPosition is the highest position that the peer is known to hold durably.
 	peerPosition atomic.Uint64
 	// pending holds the records from Append until they are closed or abandoned, in the order of their positions.
@@ -78,8 +78,6 @@ type Replica struct {
 	encoded []byte
 	// lastOffset is that of the batch with the latest entry, or 0 before the first.
 	lastOffset wal.Offset
-	// needsFlush means that the state refers to entries that must be durable before it is stored.
-	needsFlush bool
 	// hasLostState means that Open has found no state.
 	hasLostState   bool
 	checkpointLock task.Mutex

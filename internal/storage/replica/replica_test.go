@@ -258,3 +258,18 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 	})
 }
+
+// Entries that need no room, such as close entries, can fill the ring while the oldest record is open.
+func TestFullLogDoesNotBlockCheckpoint(t *testing.T) {
+	n := newSingleNode(t, 1)
+	n.writeAbandoned(getBlock(3), 1)
+	n.host.Disk.Faults = world.DiskFaults{PathSuffix: ".checkpoint", WriteDelay: time.Second}
+	n.runOnFirst(func(t *task.Task, r *Replica) (err error) {
+		for count := 0; err == nil && count < 4*wal.MinSize/block.Size; count++ {
+			err = r.Advance(t, r.GetPosition()+1)
+		}
+		return err
+	})
+	n.restart(true)
+	require.Equal(t, getSum(1), n.getCopy(3).OpenSum)
+}

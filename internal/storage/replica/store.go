@@ -92,7 +92,7 @@ type storePhase uint8
 const (
 	storeOpened storePhase = iota
 	storeStarted
-	// storeStopped takes no more checkpoints, since they would retire the entries of closed replicas.
+	// storeStopped takes no more checkpoints, since they could retire entries that closed replicas refer to.
 	storeStopped
 )
 

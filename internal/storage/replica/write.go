@@ -14,7 +14,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/wal"
 )
 
 const (
@@ -53,7 +52,6 @@ type Write struct {
 type pendingRecord struct {
 	position Position
 	blocks   rangeset.Range
-	offset   wal.Offset
 	hasEnded bool
 	sumCount uint8
 	sums     [MaxWriteBlockCount]checksum.Sum
@@ -99,15 +97,15 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 // Append logs the record of w, whose position must exceed GetPosition.
 func (r *Replica) Append(w *Write) {
 	if w.replica == nil {
-		w.onLogged, w.disk.OnDone = w.handleLogged, w.handleDiskDone
+		w.onLogged, w.disk.OnDone = w.finishStep, w.handleDiskDone
 	}
 	w.replica, w.awaitedCount, w.err, r.position = r, 2, nil, w.Position
 	done := w.onLogged
 	if faultpoint.IsActive("write-before-record-commit") {
 		w.awaitedCount, done = 1, nil
 	}
-	offset := r.logEntry(&entry{kind: kindRecord, position: w.Position, blocks: w.Blocks, sums: w.Sums}, done)
-	added := pendingRecord{position: w.Position, blocks: w.Blocks, offset: offset, sumCount: uint8(len(w.Sums))}
+	r.logEntry(&entry{kind: kindRecord, position: w.Position, blocks: w.Blocks, sums: w.Sums}, done)
+	added := pendingRecord{position: w.Position, blocks: w.Blocks, sumCount: uint8(len(w.Sums))}
 	copy(added.sums[:], w.Sums)
 	r.pending.Push(added)
 	if len(w.Sums) > 0 && !r.state.IsAllocated(w.Blocks) {
@@ -126,15 +124,6 @@ func (w *Write) Apply() { w.finishStep(nil) }
 
 // Cancel replaces Apply for a write whose data has not arrived.
 func (w *Write) Cancel() { w.finishStep(ErrCancelled) }
-
-func (w *Write) handleLogged(err error) {
-	if r := w.replica; err == nil {
-		r.durablePosition = max(r.durablePosition, w.Position)
-	} else {
-		r.needsFlush = true
-	}
-	w.finishStep(err)
-}
 
 func (w *Write) finishStep(err error) {
 	w.err = cmp.Or(w.err, err)
@@ -238,7 +227,7 @@ func (r *Replica) Abandon(position Position) {
 	abandoned.hasEnded = true
 	record := abandoned.getRecord()
 	record.Sums = slices.Clone(record.Sums)
-	r.open.insert(openRecord{Record: record, offset: abandoned.offset}, r.supersedeRecord)
+	r.open.insert(openRecord{Record: record}, r.supersedeRecord)
 	r.dropEnded()
 }
 
@@ -253,11 +242,4 @@ func (r *Replica) AbandonAll() {
 func (r *Replica) Sync(done func(error)) { r.writer.Flush(done) }
 
 // syncLog is Sync for a task.
-func (r *Replica) syncLog(t *task.Task) error {
-	position := r.position
-	err := t.AwaitError(r.Sync)
-	if err == nil {
-		r.durablePosition = max(r.durablePosition, position)
-	}
-	return err
-}
+func (r *Replica) syncLog(t *task.Task) error { return t.AwaitError(r.Sync) }

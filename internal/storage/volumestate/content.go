@@ -1,6 +1,7 @@
 package volumestate
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,18 +21,20 @@ type storedHeader struct {
 
 // content is a state without its table, at one instant. Any goroutine may use it. The zero value precedes a base.
 type content struct {
-	header storedHeader
-	sets   [setCount]rangeset.Set
+	header  storedHeader
+	sets    [setCount]rangeset.Set
+	records []byte
 }
 
-// encodeSince returns the sections that turn previous into c: the header, and what each set has lost and gained.
+// encodeSince returns the sections that turn previous into c: the header, the records, and what each set has lost and gained.
 // The table's section follows them, without a size.
 func (c *content) encodeSince(previous *content) (encoded []byte, hasChanged bool) {
 	header, err := json.Marshal(c.header)
 	if err != nil {
 		panic(fmt.Sprintf("volumestate: encode the header: %v", err))
 	}
-	encoded, hasChanged = appendSection(nil, header), c.header != previous.header
+	encoded = appendSection(appendSection(nil, header), c.records)
+	hasChanged = c.header != previous.header || !bytes.Equal(c.records, previous.records)
 	for index := range c.sets {
 		old, current := &previous.sets[index], &c.sets[index]
 		added, removed := subtract(current, old), &rangeset.Set{}
@@ -63,7 +66,7 @@ func appendSection(encoded, section []byte) []byte {
 
 // apply is the inverse of encodeSince. It returns the table's section.
 func (c *content) apply(encoded []byte) (tableSection []byte, err error) {
-	var sections [1 + 2*setCount][]byte
+	var sections [2 + 2*setCount][]byte
 	for index := range sections {
 		if len(encoded) < 4 || int(littleEndian.Uint32(encoded)) > len(encoded)-4 {
 			return nil, errors.New("a section is truncated")
@@ -71,7 +74,7 @@ func (c *content) apply(encoded []byte) (tableSection []byte, err error) {
 		end := 4 + int(littleEndian.Uint32(encoded))
 		sections[index], encoded = encoded[4:end], encoded[end:]
 	}
-	c.header = storedHeader{}
+	c.header, c.records = storedHeader{}, bytes.Clone(sections[1])
 	if err := json.Unmarshal(sections[0], &c.header); err != nil {
 		return nil, err
 	}
@@ -79,8 +82,8 @@ func (c *content) apply(encoded []byte) (tableSection []byte, err error) {
 		return nil, fmt.Errorf("block_count %d or condition %d is out of range", h.BlockCount, h.Condition)
 	}
 	for index := range c.sets {
-		removed, removedErr := decodeSet(sections[1+2*index])
-		added, addedErr := decodeSet(sections[2+2*index])
+		removed, removedErr := decodeSet(sections[2+2*index])
+		added, addedErr := decodeSet(sections[3+2*index])
 		if err := errors.Join(removedErr, addedErr); err != nil {
 			return nil, fmt.Errorf("set %d: %w", index, err)
 		}

@@ -15,6 +15,8 @@ const (
 	ExtentSize = 64 << 10
 	// maxHeaderSize bounds the header, with the sizes and headers of all sections.
 	maxHeaderSize = 4 << 10
+	// maxRecordsSize holds the records of about 700 small writes.
+	maxRecordsSize = 32 << 10
 )
 
 // getMaxBaseSize returns the size of the largest base of a volume with blockCount blocks, in which only
@@ -24,7 +26,7 @@ func getMaxBaseSize(blockCount, segmentCount int64) int64 {
 	bitmapSize := segmentCount * checksum.SegmentBlockCount * block.Size / ExtentSize * bitsPerExtent / 8
 	const regularSegmentSize = 32 // One record of the summary, and one run in each of two sets.
 	regularSize := divideRoundingUp(blockCount, checksum.SegmentBlockCount) * regularSegmentSize
-	return maxHeaderSize + regularSize + bitmapSize + checksum.GetMaxSummarySize(segmentCount)
+	return maxHeaderSize + maxRecordsSize + regularSize + bitmapSize + checksum.GetMaxSummarySize(segmentCount)
 }
 
 // GetMaxSize returns the total size of the files of a volume with blockCount blocks, once all of it is allocated.
