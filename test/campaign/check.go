@@ -148,7 +148,7 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 		var isRetained atomic.Bool
 		retain := sync.OnceFunc(func() {
 			p.load.retainVersions()
-			p.unflushedAtStop.Store(new(p.load.listUnflushedBlocks()))
+			p.unflushedAtStop.Store(new(p.load.listBlocks((*history.Checker).ListUnflushedBlocks)))
 			isRetained.Store(true)
 		})
 		for _, server := range nodes {
@@ -172,7 +172,7 @@ func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
 	// Acknowledgements that were sent before the stop may still be on their way to the guests.
 	time.Sleep(acknowledgementDelay)
 	retain()
-	p.checkStoppedImages(history.ImageOptions{AfterPowerLoss: p.hasLostPower}, nodes...)
+	p.checkStoppedImages(history.ImageOptions{}, nodes...)
 }
 
 // completeAndCheckImages requires that the stopped survivor's images hold every acknowledged write,
@@ -309,13 +309,9 @@ func (p *pair) checkReports() {
 func (p *pair) checkPromises() time.Duration {
 	p.runStep("drain the guests", p.load.pause)
 	stall := time.Duration(p.longestStall.Swap(0))
-	// After an outage, the pair is in sync while it still compares the regions that were being written.
-	if p.expected.HasOutage {
-		p.waitUntilProven()
-	}
 	// The images come first, so that verify cannot repair a difference unseen.
 	p.checkImages()
-	if len(p.load.getFindings().ListViolations(p.powerLosses, 0)) > 0 {
+	if len(p.load.listViolations()) > 0 {
 		p.check(errors.New("the history breaks a promise"))
 	}
 	p.load.resume()

@@ -31,9 +31,9 @@ type DriveOptions struct {
 
 // DriveResult is the content of result.json.
 type DriveResult struct {
-	Volumes  []string         `json:"volumes"`
-	Counts   history.Counts   `json:"counts"`
-	Findings history.Findings `json:"findings"`
+	Volumes    []string            `json:"volumes"`
+	Counts     history.Counts      `json:"counts"`
+	Violations []history.Violation `json:"violations"`
 	// Error says why the final read of the working set did not finish.
 	Error string `json:"error,omitempty"`
 }
@@ -114,7 +114,7 @@ func Drive(ctx context.Context, options DriveOptions) (result DriveResult, err e
 		result.Error = err.Error()
 	}
 	stopErr := load.stop()
-	result.Counts, result.Findings = load.getCounts(), load.getFindings()
+	result.Counts, result.Violations = load.getCounts(), load.listViolations()
 	for _, volume := range load.volumes {
 		result.Volumes = append(result.Volumes, volume.name)
 	}
@@ -136,10 +136,10 @@ func runBursts(ctx context.Context, load *load, options DriveOptions, events *ev
 		case <-progress:
 			var memory runtime.MemStats
 			runtime.ReadMemStats(&memory)
-			findings := load.getFindings()
+			violations := load.listViolations()
 			events.writeEvent("progress", map[string]any{
-				"counts": load.getCounts(), "heap_bytes": memory.HeapInuse, "rollback_count": len(findings.Rollbacks),
-				"violation_count": len(findings.Violations), "first_violations": findings.Violations[:min(3, len(findings.Violations))],
+				"counts": load.getCounts(), "heap_bytes": memory.HeapInuse,
+				"violation_count": len(violations), "first_violations": violations[:min(3, len(violations))],
 			})
 		}
 	}

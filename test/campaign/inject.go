@@ -8,7 +8,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 
 	"twindisk/internal/daemon/config"
 	"twindisk/test/history"
@@ -22,13 +21,7 @@ func (p *pair) drawStopSignal() syscall.Signal {
 }
 
 func (p *pair) startNodes(nodes ...*node) {
-	// The time is taken only now, so that it excuses nothing in the stopped nodes' images.
-	if p.haveBothLostPower {
-		p.haveBothLostPower, p.powerLosses = false, append(p.powerLosses, time.Now())
-		for _, volume := range p.load.volumes {
-			volume.checker.RecordPowerLoss()
-		}
-	}
+	p.haveBothLostPower = false
 	for _, server := range nodes {
 		p.check(server.peer.peerProxy.Listen())
 		p.startProcess(&server.process)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,8 +70,6 @@ type CrashDump struct {
 // JudgeOptions holds what is known only after Drive has ended.
 type JudgeOptions struct {
 	Directory string
-	// PowerLosses holds the times at which both nodes lost power.
-	PowerLosses []time.Time
 	// Tolerance bounds the error of every time given here, on the clock of Drive's machine.
 	Tolerance time.Duration
 	// FinalDumps is empty, or holds the paths of both nodes' dumps, taken in sync after Drive.
@@ -90,7 +87,7 @@ func Judge(options JudgeOptions) ([]history.Violation, error) {
 	if err != nil {
 		return nil, err
 	}
-	violations := result.Findings.ListViolations(options.PowerLosses, options.Tolerance)
+	violations := result.Violations
 	if result.Error != "" || result.Counts.Writes == 0 {
 		violations = append(violations, history.Violation{Rule: "unavailable", Volume: "the pair",
 			Detail: fmt.Sprintf("%d writes were acknowledged; final read: %q", result.Counts.Writes, result.Error)})
@@ -102,33 +99,31 @@ func Judge(options JudgeOptions) ([]history.Violation, error) {
 		}
 		from, until := crash.Time.Add(-options.Tolerance), crash.Time.Add(options.Tolerance)
 		findings, err := replayVolumes(options.Directory, result.Volumes, from, until, func(volume string, checker *history.Checker) {
-			checker.CheckImage(dump.Node, dump.Images[volume], history.ImageOptions{AfterPowerLoss: true})
+			checker.CheckImage(dump.Node, dump.Images[volume], history.ImageOptions{})
 		})
 		if err != nil {
 			return nil, err
 		}
-		// This power loss does not excuse a broken epoch order; only an earlier one can.
-		earlier := slices.DeleteFunc(slices.Clone(options.PowerLosses), func(loss time.Time) bool { return !loss.Before(from) })
-		violations = append(violations, findings.ListViolations(earlier, options.Tolerance)...)
+		violations = append(violations, findings...)
 	}
 	if len(options.FinalDumps) == 0 {
 		return violations, nil
 	}
 	findings, err := checkFinalDumps(options, result.Volumes)
-	return append(violations, findings.ListViolations(options.PowerLosses, options.Tolerance)...), err
+	return append(violations, findings...), err
 }
 
-func checkFinalDumps(options JudgeOptions, volumes []string) (history.Findings, error) {
+func checkFinalDumps(options JudgeOptions, volumes []string) ([]history.Violation, error) {
 	dumps := map[string]Dump{}
 	for _, path := range options.FinalDumps {
 		dump, err := readDump(path, volumes)
 		if err != nil {
-			return history.Findings{}, err
+			return nil, err
 		}
 		dumps[dump.Node] = dump
 	}
 	if len(dumps) != 2 || len(options.FinalDumps) != 2 {
-		return history.Findings{}, fmt.Errorf("expected one final dump of each node, got %q", options.FinalDumps)
+		return nil, fmt.Errorf("expected one final dump of each node, got %q", options.FinalDumps)
 	}
 	end := time.Now().AddDate(100, 0, 0)
 	return replayVolumes(options.Directory, volumes, end, end, func(volume string, checker *history.Checker) {
@@ -139,7 +134,7 @@ func checkFinalDumps(options JudgeOptions, volumes []string) (history.Findings, 
 	})
 }
 
-func replayVolumes(directory string, volumes []string, retainFrom, until time.Time, check func(string, *history.Checker)) (history.Findings, error) {
+func replayVolumes(directory string, volumes []string, retainFrom, until time.Time, check func(string, *history.Checker)) ([]history.Violation, error) {
 	replayed := &load{volumes: make([]volumeLoad, len(volumes))}
 	var group errgroup.Group
 	for index, volume := range volumes {
@@ -151,7 +146,7 @@ func replayVolumes(directory string, volumes []string, retainFrom, until time.Ti
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return history.Findings{}, err
+		return nil, err
 	}
-	return replayed.getFindings(), nil
+	return replayed.listViolations(), nil
 }

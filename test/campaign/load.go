@@ -102,10 +102,10 @@ func (l *load) retainVersions() {
 	}
 }
 
-func (l *load) listUnflushedBlocks() map[string]history.BlockSet {
+func (l *load) listBlocks(list func(*history.Checker) history.BlockSet) map[string]history.BlockSet {
 	blocks := map[string]history.BlockSet{}
 	for _, volume := range l.volumes {
-		blocks[volume.name] = volume.checker.ListUnflushedBlocks()
+		blocks[volume.name] = list(volume.checker)
 	}
 	return blocks
 }
@@ -139,10 +139,9 @@ func (l *load) watchWrites() func() int {
 	}
 }
 
-func (l *load) getFindings() (all history.Findings) {
+func (l *load) listViolations() (all []history.Violation) {
 	for _, volume := range l.volumes {
-		findings := volume.checker.GetFindings()
-		all.Violations, all.Rollbacks = append(all.Violations, findings.Violations...), append(all.Rollbacks, findings.Rollbacks...)
+		all = append(all, volume.checker.ListViolations()...)
 	}
 	return all
 }

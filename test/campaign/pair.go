@@ -64,9 +64,7 @@ type pair struct {
 
 	longestStall atomic.Int64
 	seenReports  map[string]bool
-	// powerLosses holds the times at which both nodes lost power.
-	powerLosses []time.Time
-	lostBytes   int64
+	lostBytes    int64
 	// hasLostPower and haveBothLostPower describe the latest stop of nodes.
 	hasLostPower, haveBothLostPower bool
 	// imagesBeforePowerLoss holds the images of the first node of that stop, by volume name.
@@ -294,7 +292,7 @@ func (p *pair) stop() error {
 		proxy.Close()
 	}
 	if p.load != nil {
-		failure = errors.Join(failure, p.load.stop(), joinViolations(p.load.getFindings().ListViolations(p.powerLosses, 0)))
+		failure = errors.Join(failure, p.load.stop(), joinViolations(p.load.listViolations()))
 	}
 	if p.logFile != nil {
 		fmt.Fprintln(p.logFile, "result:", failure)

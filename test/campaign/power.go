@@ -26,10 +26,9 @@ func (p *pair) losePower(nodes ...*node) {
 	}
 	switch {
 	case p.haveBothLostPower:
-		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, p.load.listUnflushedBlocks())
-		p.expected.HasOutage = true
+		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, p.load.listBlocks((*history.Checker).ListUnacknowledgedBlocks))
 	case hasTornBlocks:
-		// A torn block of a node that served alone matches no record. A flush does not wait for the write-back of a payload.
+		// A torn block of a node that served alone matches no record.
 		changed := map[string]history.BlockSet{}
 		for volume, image := range p.readImages(nodes[0]) {
 			changed[volume] = history.ListDifferentBlocks(p.imagesBeforePowerLoss[volume], image)

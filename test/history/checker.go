@@ -50,12 +50,9 @@ type Operation struct {
 	Request
 	session                  *Session
 	submittedAt, completedAt Tick
-	submitTime               int64
 	acknowledged             bool
 	// candidates holds, for each sector of a read, its versions at submission.
 	candidates [][]*version
-	// successorTimes holds the lastSuccessorTime of those that were superseded by then.
-	successorTimes map[*version]int64
 }
 
 func (o *Operation) String() string {
@@ -107,24 +104,20 @@ type Checker struct {
 	sessions []*Session
 	// unflushed holds the acknowledged updates that a flush can still cover.
 	unflushed []*Operation
-	// lastPowerLoss is the tick of RecordPowerLoss.
-	lastPowerLoss Tick
 	// retention is nil outside Retain and Release.
 	retention *retention
 	// lastAcknowledged is the latest submission of an acknowledged update.
 	lastAcknowledged Tick
 	counts           Counts
-	findings         Findings
-	rollbackKeys     map[[2]int64]bool
+	violations       []Violation
 }
 
 // NewChecker returns the checker of volume. It appends every event to log, unless that is nil.
 func NewChecker(volume string, log *LogWriter) *Checker {
 	return &Checker{
 		volume: volume, codec: newCodec(volume), log: log, clock: initialWrite.completedAt,
-		getTime:      func() int64 { return time.Now().UnixMicro() },
-		blocks:       map[int64]*[sectorsPerBlock]sectorState{},
-		rollbackKeys: map[[2]int64]bool{},
+		getTime: func() int64 { return time.Now().UnixMicro() },
+		blocks:  map[int64]*[sectorsPerBlock]sectorState{},
 	}
 }
 
@@ -155,14 +148,6 @@ func (c *Checker) CloseSession(session *Session) {
 	c.recordEvent(Event{Kind: CloseEvent, Subject: session.openedAt})
 	session.closed = true
 	c.sessions = slices.DeleteFunc(c.sessions, func(open *Session) bool { return open == session })
-}
-
-// RecordPowerLoss states that both nodes have lost power, and not yet restarted. It is needed
-// only if sessions reconnect, since their later flushes cannot cover what was lost.
-func (c *Checker) RecordPowerLoss() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lastPowerLoss = c.clock
 }
 
 // IsFenced reports that the other node has taken over since session was first served.
@@ -209,7 +194,7 @@ func (c *Checker) recordSubmission(session *Session, request Request) (*Operatio
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	tick := c.recordEvent(Event{Kind: SubmitEvent, Subject: session.openedAt, Request: request})
-	operation := &Operation{Request: request, session: session, submittedAt: tick, submitTime: c.time}
+	operation := &Operation{Request: request, session: session, submittedAt: tick}
 	content := Content{Write: tick, Barrier: session.lastFlush}
 	if request.Mutated {
 		content.Flags |= flagMutated

@@ -85,8 +85,8 @@ func listRules(violations []Violation) (rules []Rule) {
 	return slices.Compact(rules)
 }
 
-func (s *script) listRules(powerLosses ...time.Time) []Rule {
-	return listRules(s.GetFindings().ListViolations(powerLosses, time.Millisecond))
+func (s *script) listRules() []Rule {
+	return listRules(s.ListViolations())
 }
 
 func withMarkers(data []byte, marker uint64) []byte {
@@ -181,13 +181,13 @@ func TestViolatingHistoriesAreRejected(t *testing.T) {
 			s.writeBlock(s.a, 0)
 			s.flushSession(s.a)
 			s.Retain()
-			s.CheckImage("b", s.createImage(), ImageOptions{AfterPowerLoss: true})
+			s.CheckImage("b", s.createImage(), ImageOptions{})
 		}},
 		"image has a write ahead of an earlier flush": {EpochOrder, func(s *script) {
 			s.Retain()
 			s.writeBlock(s.a, 0)
 			s.submitFlush(s.a)
-			s.CheckImage("b", s.createImage(zeros, s.submitWrite(s.a, 1).data), ImageOptions{AfterPowerLoss: true})
+			s.CheckImage("b", s.createImage(zeros, s.submitWrite(s.a, 1).data), ImageOptions{})
 		}},
 		"image has data in an unwritten block": {InventedData, func(s *script) {
 			s.Retain()
@@ -248,11 +248,14 @@ func TestPermittedHistoriesAreAccepted(t *testing.T) {
 			s.flushSession(s.b)
 			s.CheckImage("a", s.createImage(old), ImageOptions{})
 		},
-		"power loss reorders one epoch": func(s *script) {
-			s.writeBlock(s.a, 0)
-			later := s.writeBlock(s.a, 1)
+		"power loss keeps the later of two outstanding writes": func(s *script) {
+			s.submitWrite(s.a, 0)
+			later := s.submitWrite(s.a, 1)
 			s.Retain()
-			s.CheckImage("b", s.createImage(zeros, later), ImageOptions{AfterPowerLoss: true})
+			s.CheckImage("b", s.createImage(zeros, later.data), ImageOptions{})
+			require.Equal(s.t, BlockSet{0: true, 1: true}, s.ListUnacknowledgedBlocks())
+			s.acknowledge(later)
+			require.Equal(s.t, BlockSet{0: true}, s.ListUnacknowledgedBlocks())
 		},
 		"outstanding write is on one copy": func(s *script) {
 			outstanding := s.submitWrite(s.a, 0)
@@ -262,49 +265,25 @@ func TestPermittedHistoriesAreAccepted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, nil)
 			run(s)
-			require.Empty(t, s.GetFindings())
+			require.Empty(t, s.ListViolations())
 		})
 	}
 }
 
-func TestPowerLossExcusesOnlyEarlierUnflushedWrites(t *testing.T) {
-	s := newScript(t, nil)
-	before := s.getTime()
-	s.writeBlock(s.a, 0)
-	s.writeBlock(s.a, 1)
-	flush := s.submitFlush(s.a)
-	s.writeBlock(s.a, 2)
-	s.Complete(flush, true, nil)
-	loss := s.getTime()
-	s.CloseSession(s.a)
-
-	// A flush after the restart cannot bring the lost write back.
-	restarted := s.OpenSession("a")
-	s.flushSession(restarted)
-	s.readBlock(restarted, 2, zeros)
-	require.Empty(t, s.listRules(loss))
-	require.Equal(t, []Rule{LostWrite}, s.listRules(before, s.getTime().Add(time.Second)))
-	s.readBlock(restarted, 1, zeros)
-	require.Equal(t, []Rule{LostDurableWrite}, s.listRules(loss))
-}
-
-// requireOnlyEarlierWritesCount observes zeros after a power loss. A write that follows the loss
-// makes that a violation only if it was acknowledged before beginObservation.
+// requireOnlyEarlierWritesCount observes zeros. A write makes that a violation only if it was acknowledged before beginObservation.
 func requireOnlyEarlierWritesCount(t *testing.T, beginObservation func(s *script) (finish func())) {
 	for isAcknowledgedFirst, expected := range map[bool][]Rule{true: {LostWrite}, false: nil} {
 		s := newScript(t, nil)
-		s.writeBlock(s.a, 0)
-		loss := s.getTime()
-		later := s.submitWrite(s.a, 0)
+		write := s.submitWrite(s.a, 0)
 		if isAcknowledgedFirst {
-			s.acknowledge(later)
+			s.acknowledge(write)
 		}
 		finishObservation := beginObservation(s)
 		if !isAcknowledgedFirst {
-			s.acknowledge(later)
+			s.acknowledge(write)
 		}
 		finishObservation()
-		require.Equal(t, expected, s.listRules(loss))
+		require.Equal(t, expected, s.listRules())
 	}
 }
 
@@ -355,7 +334,7 @@ func TestReplayJudgesAnImageAtAnEarlierTime(t *testing.T) {
 		replayed, err := Replay(path, "vm00", test.moment, test.moment)
 		require.NoError(t, err)
 		replayed.CheckImage("a", s.createImage(test.block), ImageOptions{})
-		require.Equal(t, test.expected, listRules(replayed.GetFindings().ListViolations(nil, 0)))
+		require.Equal(t, test.expected, listRules(replayed.ListViolations()))
 	}
 	var output bytes.Buffer
 	require.NoError(t, PrintSectorHistory(&output, path, 0))
@@ -367,16 +346,4 @@ func TestReadIsNotJudgedByWritesAcknowledgedAfterItsSubmission(t *testing.T) {
 		read := s.submitRead(s.a, 0)
 		return func() { s.Complete(read, true, zeros) }
 	})
-}
-
-func TestExcusedReadDoesNotExcuseTheLossOfAConcurrentWrite(t *testing.T) {
-	s := newScript(t, nil)
-	s.writeBlock(s.a, 0)
-	loss := s.getTime()
-	read := s.submitRead(s.a, 0)
-	s.writeBlock(s.a, 0)
-	s.Complete(read, true, zeros)
-	require.Empty(t, s.listRules(loss))
-	s.readBlock(s.a, 0, zeros)
-	require.Equal(t, []Rule{LostWrite}, s.listRules(loss))
 }

@@ -34,11 +34,9 @@ type ExpectedReports struct {
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
-	// Interrupted holds, by volume, the unflushed blocks that a power loss may have torn.
+	// Interrupted holds, by volume, the blocks of unacknowledged writes that a power loss may have torn.
 	// They may be reported as unverified.
 	Interrupted map[string]BlockSet
-	// HasOutage means that both nodes have lost power, so their comparison of the marked regions may still add reports.
-	HasOutage bool
 }
 
 // listBlocks returns the blocks that report overlaps. Their node is "none" if it blames none.

@@ -76,7 +76,7 @@ func TestReportsOfARestoreMustCoverOnlyOutdatedBlocks(t *testing.T) {
 func TestReportsOfAnOutageMustCoverOnlyInterruptedBlocks(t *testing.T) {
 	repaired, withoutNode := newReport(8, 2, nodeA, unverified), newReport(9, 1, nodeA, mismatch)
 	repaired.Repaired, withoutNode.DamagedNode = true, nil
-	expected := ExpectedReports{Interrupted: map[string]BlockSet{"vm00": {8: true, 9: true}}, HasOutage: true}
+	expected := ExpectedReports{Interrupted: map[string]BlockSet{"vm00": {8: true, 9: true}}}
 	runReportTests(t, expected, map[string]reportTest{
 		"accepted":                 {[]divergence.Report{newReport(8, 2, nodeA, unverified)}, nil},
 		"accepted, but flushed":    {[]divergence.Report{newReport(8, 3, nodeA, unverified)}, []Rule{FalseDivergence}},

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -54,13 +53,6 @@ func ReadImage(path, volume string) (Image, error) {
 type retention struct {
 	tick     Tick
 	versions map[int64][]*version
-	// successorTimes holds the former lastSuccessorTime of the versions that were superseded again since tick.
-	successorTimes map[*version]int64
-}
-
-// getSuccessorTime returns the lastSuccessorTime that v had at tick, if it was superseded by then.
-func (r *retention) getSuccessorTime(v *version) int64 {
-	return cmp.Or(r.successorTimes[v], v.lastSuccessorTime)
 }
 
 // Retain fixes the moment against which CheckImage judges, while guests continue. Memory
@@ -68,7 +60,7 @@ func (r *retention) getSuccessorTime(v *version) int64 {
 func (c *Checker) Retain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.retention = &retention{c.clock, map[int64][]*version{}, map[*version]int64{}}
+	c.retention = &retention{c.clock, map[int64][]*version{}}
 }
 
 // Release undoes Retain.
@@ -93,23 +85,33 @@ func (c *Checker) ListBusyBlocks() BlockSet {
 	return busy
 }
 
-// ListUnflushedBlocks returns the blocks that a power loss may leave with more than one content.
+// ListUnflushedBlocks returns the blocks with a write that no flush has covered.
 func (c *Checker) ListUnflushedBlocks() BlockSet {
+	return c.listBlocksWith(func(sector sectorState) bool { return len(sector.versions) > 1 })
+}
+
+// ListUnacknowledgedBlocks returns the blocks that a power loss may have torn: those with an
+// unanswered or failed write that no later one has superseded.
+func (c *Checker) ListUnacknowledgedBlocks() BlockSet {
+	return c.listBlocksWith(func(sector sectorState) bool {
+		return slices.ContainsFunc(sector.versions, func(v *version) bool { return v.supersededAt == 0 && !v.update.acknowledged })
+	})
+}
+
+func (c *Checker) listBlocksWith(isSelected func(sectorState) bool) BlockSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	unflushed := BlockSet{}
+	blocks := BlockSet{}
 	for index, block := range c.blocks {
-		if slices.ContainsFunc(block[:], func(sector sectorState) bool { return len(sector.versions) > 1 }) {
-			unflushed[index] = true
+		if slices.ContainsFunc(block[:], isSelected) {
+			blocks[index] = true
 		}
 	}
-	return unflushed
+	return blocks
 }
 
 // ImageOptions says how an image was taken.
 type ImageOptions struct {
-	// AfterPowerLoss requires only the durable writes, and not all acknowledged ones.
-	AfterPowerLoss bool
 	// Skipped holds the blocks that may have changed while the image was read.
 	Skipped BlockSet
 }
@@ -145,11 +147,11 @@ func (c *Checker) CheckImage(node string, image Image, options ImageOptions) {
 			case c.rejectContent(content, describe):
 			case stored == nil:
 				c.addViolation(LostDurableWrite, "%s", describe())
-			case !options.AfterPowerLoss && !stored.isCurrentAt(tick):
-				c.addRollback(LostWrite, c.retention.getSuccessorTime(stored), describe)
+			case !stored.isCurrentAt(tick):
+				c.addViolation(LostWrite, "%s", describe())
 			case !stored.isCurrentAt(barrier):
 				tick = barrier
-				c.addRollback(EpochOrder, stored.firstSuccessorTime, describe)
+				c.addViolation(EpochOrder, "%s", describe())
 			}
 		}
 	}

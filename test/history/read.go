@@ -7,14 +7,8 @@ import (
 
 func (c *Checker) saveCandidates(read *Operation) {
 	read.candidates = make([][]*version, 0, read.Length/SectorSize)
-	read.successorTimes = map[*version]int64{}
 	for _, sector := range c.iterateSectors(read) {
 		read.candidates = append(read.candidates, slices.Clone(sector.versions))
-		for _, candidate := range sector.versions {
-			if candidate.supersededAt != 0 {
-				read.successorTimes[candidate] = candidate.lastSuccessorTime
-			}
-		}
 	}
 }
 
@@ -39,12 +33,8 @@ func (c *Checker) checkRead(read *Operation, contents []Content) {
 			continue
 		}
 		if !observed.isCurrentAt(read.submittedAt) {
-			c.addRollback(LostWrite, read.successorTimes[observed], describe)
-			// If a power loss explains this, the older version is the current one again, unless a write has replaced it since.
-			observed.supersededAt = 0
-			if observed.lastSuccessorTime != read.successorTimes[observed] {
-				observed.supersededAt = c.clock
-			}
+			c.addViolation(LostWrite, "%s", describe())
+			continue
 		}
 		if matchCount > 1 || !observed.update.isAcknowledgedBefore(read.submittedAt) {
 			continue
@@ -56,7 +46,7 @@ func (c *Checker) checkRead(read *Operation, contents []Content) {
 		// The read has revealed the order of the concurrent updates that it followed.
 		for _, other := range candidates {
 			if other != observed && other.supersededAt == 0 && other.update.isAcknowledgedBefore(read.submittedAt) {
-				c.supersedeVersion(other, read)
+				c.supersedeVersion(other)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -19,8 +20,6 @@ type version struct {
 	update *Operation
 	// supersededAt is the tick from which the sector must no longer hold this version.
 	supersededAt Tick
-	// The submission times of the first and the latest operation that superseded it.
-	firstSuccessorTime, lastSuccessorTime int64
 	// marker is what a read returned after the update was acknowledged.
 	marker    uint64
 	hasMarker bool
@@ -35,14 +34,7 @@ func (v *version) matches(content Content) bool {
 
 func (v *version) isCurrentAt(tick Tick) bool { return v.supersededAt == 0 || v.supersededAt > tick }
 
-func (c *Checker) supersedeVersion(v *version, successor *Operation) {
-	if v.supersededAt == 0 {
-		v.supersededAt, v.firstSuccessorTime = c.clock, successor.submitTime
-	} else if c.retention != nil {
-		c.retention.successorTimes[v] = c.retention.getSuccessorTime(v)
-	}
-	v.lastSuccessorTime = max(v.lastSuccessorTime, successor.submitTime)
-}
+func (c *Checker) supersedeVersion(v *version) { v.supersededAt = cmp.Or(v.supersededAt, c.clock) }
 
 // findVersion returns the version with content that was superseded last, and the number with content.
 func findVersion(versions []*version, content Content) (best *version, matchCount int) {
@@ -113,7 +105,7 @@ func (c *Checker) supersedeVersions(update *Operation) {
 	for _, sector := range c.iterateSectors(update) {
 		for _, older := range sector.versions {
 			if older.update.hasEndedBefore(update.submittedAt) {
-				c.supersedeVersion(older, update)
+				c.supersedeVersion(older)
 			}
 		}
 	}
@@ -124,18 +116,11 @@ func (c *Checker) supersedeVersions(update *Operation) {
 	}
 }
 
-// applyFlush marks the updates that were acknowledged before flush was submitted. It leaves
-// out those older than its session, which a power loss may already have destroyed.
+// applyFlush marks the updates that were acknowledged before flush was submitted.
 func (c *Checker) applyFlush(flush *Operation) {
 	c.unflushed = slices.DeleteFunc(c.unflushed, func(update *Operation) bool {
 		if update.completedAt > flush.submittedAt {
 			return false
-		}
-		if update.submittedAt <= c.lastPowerLoss {
-			return true
-		}
-		if update.submittedAt < flush.session.openedAt {
-			return update.session.closed
 		}
 		c.markDurable(update)
 		return true
@@ -149,7 +134,7 @@ func (c *Checker) markDurable(update *Operation) {
 				return false
 			}
 			if c.retention != nil {
-				c.supersedeVersion(older, update)
+				c.supersedeVersion(older)
 				c.retention.versions[index] = append(c.retention.versions[index], older)
 			}
 			return true

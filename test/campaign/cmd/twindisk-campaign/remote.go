@@ -41,9 +41,9 @@ func newDriveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Printf("%+v\n%d violations and %d rollbacks so far; run judge for the verdict\n",
-				result.Counts, len(result.Findings.Violations), len(result.Findings.Rollbacks))
-			if len(result.Findings.Violations) > 0 || result.Error != "" {
+			fmt.Printf("%+v\n%d violations so far; run judge for the verdict\n",
+				result.Counts, len(result.Violations))
+			if len(result.Violations) > 0 || result.Error != "" {
 				return errViolation
 			}
 			return nil
@@ -75,14 +75,10 @@ func newDumpCommand() *cobra.Command {
 
 func newJudgeCommand() *cobra.Command {
 	var options campaign.JudgeOptions
-	var powerLosses []float64
 	var crashDumps []string
 	command := &cobra.Command{
 		Use: "judge", Short: "Give the verdict on the record of drive and on dumps", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			for _, seconds := range powerLosses {
-				options.PowerLosses = append(options.PowerLosses, convertUnixSeconds(seconds))
-			}
 			for _, argument := range crashDumps {
 				text, path, hasPath := strings.Cut(argument, "=")
 				seconds, err := strconv.ParseFloat(text, 64)
@@ -106,7 +102,6 @@ func newJudgeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory of drive's record")
-	flags.Float64SliceVar(&powerLosses, "both-lost-power", nil, "Unix times at which both nodes lost power")
 	flags.DurationVar(&options.Tolerance, "tolerance", 2*time.Second, "largest error of the given times")
 	flags.StringArrayVar(&options.FinalDumps, "final-dump", nil, "dump taken in sync after drive; give one for each node")
 	flags.StringArrayVar(&crashDumps, "crash-dump", nil, "UNIX_SECONDS=FILE: dump of an in-sync node that lost power then, taken before its restart")
