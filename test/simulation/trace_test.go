@@ -19,7 +19,7 @@ import (
 var tracedBlock = flag.String("trace-block", "", "print the faults, and the history of the block VOLUME:INDEX")
 
 // ioLinePattern matches the lines of a full trace that describe single requests and I/O operations.
-var ioLinePattern = regexp.MustCompile(`^ *\S+ (guest on |LOG .*level=(DEBUG|INFO)|[ab]: (read|write|sync|discard|list|get size|extend|open|replace|stat|statfs|remove|rename|witness call|dial|\d+ bytes) |witness: [ab] swaps|witness: swap from)`)
+var ioLinePattern = regexp.MustCompile(`^ *\S+ (guest on |LOG .*level=(DEBUG|INFO)|[ab]: (read|write|sync|discard|list|allocate|get size|extend|open|replace|stat|statfs|remove|rename|witness call|dial|\d+ bytes) |witness: [ab] swaps|witness: swap from)`)
 
 // faultFilter drops the lines that match ioLinePattern.
 type faultFilter struct{ output io.Writer }
