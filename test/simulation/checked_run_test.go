@@ -27,6 +27,8 @@ type checkedRun struct {
 	namedVolumes []string
 	backups      [2][]backup
 	extraVolumes extraVolumes
+	// stalledUntil is when the last operation ends that stallImage has delayed.
+	stalledUntil time.Duration
 	// keptVolumes holds the volumes that the pair no longer has, because a promoted node had no whole copy.
 	keptVolumes []string
 }
@@ -187,14 +189,15 @@ func (r *checkedRun) requireCorrectOutcome() {
 	})
 	if r.DrawBool(0.5) {
 		// A block that is unreadable on one node and bad on the other awaits its comparison for ever.
-		r.waitUntil(recoveryTimeout, "checked", func() bool { return r.isChecked() || r.oracle.hasLostBlock() })
+		r.waitUntil(recoveryTimeout, "checked", func() bool { return r.isChecked() || r.oracle.countLostBlocks() > 0 })
 		r.noteRecovery()
 	}
 	if r.DrawBool(0.5) {
 		r.readAllBlocks() // Reads find the damage, instead of verify.
 	}
 	result := r.runVerify()
-	require(result.CoveredBytes >= wideVolumeSize*int64(len(volumeNames)), "verify covered only %d bytes", result.CoveredBytes)
+	expectedBytes := wideVolumeSize*int64(len(volumeNames)) - r.oracle.countLostBlocks()*block.Size
+	require(result.CoveredBytes >= expectedBytes, "verify covered only %d bytes", result.CoveredBytes)
 	r.repairUndecidedBlocks()
 	if r.DrawBool(0.3) {
 		r.readAllBlocks()

@@ -30,6 +30,7 @@ var acceptanceAdvice = regexp.MustCompile("volume accept-image ([^`]+)`")
 // recoverPair ends every fault, and waits until the pair is in sync.
 func (r *checkedRun) recoverPair() {
 	r.healAll(nodeA)
+	r.RunFor(max(0, r.stalledUntil-r.Now()))
 	for _, id := range bothNodes {
 		r.correctImages(id)
 		r.restart(id)

@@ -14,8 +14,12 @@ import (
 
 // This file follows the guests' requests, the disks' operations and the damage to images.
 
-// closeInterval is how long a node in sync may wait before it appends a close entry.
-const closeInterval = 10 * time.Millisecond
+const (
+	// closeInterval is how long a node in sync may wait before it appends a close entry.
+	closeInterval = 10 * time.Millisecond
+	// logRetryTime exceeds the time for which a log stays unusable after a failed write.
+	logRetryTime = 2 * time.Second
+)
 
 var (
 	// diskTime bounds a few consecutive operations of a healthy disk.

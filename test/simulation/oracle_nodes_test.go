@@ -25,8 +25,8 @@ const (
 // nodeState is the ground truth about the faults of one node.
 type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
-	impededAt, powerLostAt                      time.Duration
-	metadataReadFailedAt, metadataWriteFailedAt time.Duration
+	impededAt, powerLostAt              time.Duration
+	metadataReadFailedAt, writeFailedAt time.Duration
 	// hasLostStore means that its data directory was emptied or restored since the pair was last in sync.
 	hasLostStore bool
 	// rolledBackTo is the time of the backup from which it has metadata since then, or 0.
@@ -85,8 +85,8 @@ func (o *oracle) noteError(id block.NodeID, path string, op *store.Op) {
 		for _, b := range o.listBlocks(volume, op.Offset, length) {
 			b.copies[id].readFailedAt = o.g.Now()
 		}
-	case isMetadata:
-		n.metadataWriteFailedAt = o.g.Now()
+	default:
+		n.writeFailedAt = o.g.Now()
 	}
 }
 

@@ -47,7 +47,7 @@ func (o *oracle) mayOverwriteDamage(b *blockState, d *damage) bool {
 func (o *oracle) mayBeInQuarantine(content []byte) bool {
 	return slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
 		faults := host.Disk.Faults
-		hasFailed := o.nodes[host.Node].metadataWriteFailedAt > max(0, o.g.Now()-10*diskTime)
+		hasFailed := o.nodes[host.Node].writeFailedAt > max(0, o.g.Now()-10*diskTime)
 		return hasFailed || faults.IsFull || faults.WriteErrorRate+faults.SyncErrorRate > 0 ||
 			host.Disk.ContainsBytes(quarantineDirectory, content)
 	})

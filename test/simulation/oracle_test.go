@@ -212,15 +212,21 @@ func (o *oracle) allowTear(b *blockState) {
 	}
 }
 
-func (o *oracle) hasLostBlock() bool {
-	return slices.ContainsFunc(o.allBlocks, func(b *blockState) bool { return b.lostAt != 0 })
+func (o *oracle) countLostBlocks() (count int64) {
+	for _, b := range o.allBlocks {
+		if b.lostAt != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // mayFailRead is rule 2, for a read of b on id that started at startedAt. Unless b is lost, the node's own copy must
-// have been unusable, and the peer's too or out of reach.
+// have been unusable, and the peer's too or out of reach. A node that cannot write cannot close an open record.
 func (o *oracle) mayFailRead(id block.NodeID, b *blockState, startedAt time.Duration) bool {
 	isUsable := func(id block.NodeID) bool {
-		return o.isIntact(id, b) && !o.hasFailedRead(id, b, startedAt) && b.copies[id].repairedAt < startedAt
+		mayLackClose := len(b.open) > 0 && o.nodes[id].writeFailedAt > max(0, startedAt-logRetryTime)
+		return o.isIntact(id, b) && !o.hasFailedRead(id, b, startedAt) && b.copies[id].repairedAt < startedAt && !mayLackClose
 	}
 	peer := id.Peer()
 	isPeerReachable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt)

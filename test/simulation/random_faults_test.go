@@ -53,7 +53,7 @@ func (r *checkedRun) listStorageFaults() []fault {
 func (r *checkedRun) healAll(id block.NodeID) {
 	r.heal(id)
 	for _, host := range r.Hosts {
-		host.Disk.RedirectWrite = nil
+		host.Disk.RedirectWrite, host.Disk.GetExtraDelay = nil, nil
 	}
 }
 

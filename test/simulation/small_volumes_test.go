@@ -50,6 +50,7 @@ func (r *checkedRun) stallImage(id block.NodeID) {
 	stalledPath := r.getPath(id, drawElement(r.simulation, r.oracle.listVolumes()))
 	endTime := r.Now() + time.Duration(r.Random.Int64N(int64(10*time.Second)))
 	r.Tracef("%s: %s stalls until %v", id, stalledPath, endTime)
+	r.stalledUntil = max(r.stalledUntil, endTime)
 	r.oracle.nodes[id].impededAt = max(r.oracle.nodes[id].impededAt, endTime)
 	r.Hosts[id].Disk.GetExtraDelay = func(path string, _ *store.Op) time.Duration {
 		if path != stalledPath {

@@ -7,6 +7,7 @@ import (
 	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/replica"
+	"twindisk/internal/storage/volumestate"
 )
 
 // side is a node as the primary sees it.
@@ -23,6 +24,8 @@ func (s side) getOpposite() side { return 1 - s }
 type comparison struct {
 	// roles says what each side's replica counts for.
 	roles [2]recovery.PeerRole
+	// expectsDifferences means that a replica has never held the volume, or that an operator has discarded its content.
+	expectsDifferences bool
 	// unsynced holds the blocks that may differ, which keep the pair from being in sync.
 	unsynced rangeset.Set
 	// deferred holds the blocks whose record stays open on both listed nodes, because a copy is unreadable.
@@ -35,6 +38,8 @@ type comparison struct {
 
 func newComparison(own *replica.Replica, join Join) comparison {
 	c, sets := comparison{roles: join.getRoles()}, own.GetSets()
+	c.expectsDifferences = join.followsPromotion ||
+		join.Own.Condition == volumestate.NeverCopied || join.Peer.Condition == volumestate.NeverCopied
 	c.unsynced.AddSet(sets.Dirty)
 	c.unsynced.AddSet(sets.Open)
 	if join.Peer.IsRolledBack(join.Own) {

@@ -32,7 +32,8 @@ type Join struct {
 	// IsListed and IsPeerListed mean that the witness lists that node, and that it knows of no write that its store lacks.
 	IsListed, IsPeerListed bool
 	// IsUnused means that no guest has used the volume, so no replica lacks a write.
-	IsUnused bool
+	IsUnused         bool
+	followsPromotion bool
 }
 
 // getRole returns what the replica of own counts for.
@@ -84,7 +85,7 @@ func (j Join) AfterPromotion(isPromoted bool) Join {
 	} else {
 		own.PeerPosition = 0
 	}
-	j.Own, j.Peer = &own, &peer
+	j.Own, j.Peer, j.followsPromotion = &own, &peer, true
 	return j
 }
 

@@ -193,7 +193,9 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 	}
 	// The dirty sets keep a compared block until the next SaveProgress.
 	input.IsDirty = isUnsynced && (own.IsDirty || other.IsDirty || other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty"))
-	input.IsDirty = input.IsDirty || isUnsynced && input.PeerRole == recovery.PeerNoSource
+	if input.PeerRole == recovery.PeerNoSource { // Its own dirty set has every block, and explains none.
+		input.IsDirty = isUnsynced && (own.IsDirty || r.job.Origin != nil || r.volume.comparison.expectsDifferences)
+	}
 	decision := recovery.DecideClosedBlock(input)
 	switch decision.Action {
 	case recovery.ReportUndecided:

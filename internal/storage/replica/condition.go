@@ -5,8 +5,10 @@ import (
 	"sort"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
 )
 
@@ -48,6 +50,21 @@ func (r *Replica) applyCondition(condition volumestate.Condition) {
 		// The image need not be the one that those writes were changing, so no content may pass as torn.
 		r.open.removeBetween(1, math.MaxUint64, r.storeSums)
 		r.state.Dirty.Add(rangeset.Range{Count: r.state.GetBlockCount()})
+	}
+	if condition == volumestate.RolledBack && !faultpoint.IsActive("rollback-keeps-unknown-sums") {
+		r.rejectUnknownSums()
+	}
+}
+
+// rejectUnknownSums makes the segments bad in which a block has no checksum, since the lost entries may have had one.
+// That changes nothing for a block that matches its checksum.
+func (r *Replica) rejectUnknownSums() {
+	blocks := rangeset.Range{Count: r.state.GetBlockCount()}
+	for first := int64(0); first < blocks.Count; first += checksum.SegmentBlockCount {
+		segment := blocks.Intersect(rangeset.Range{First: first, Count: checksum.SegmentBlockCount})
+		if r.state.Table.HasUnknown(segment.First, segment.Count) {
+			r.state.Bad.Add(segment)
+		}
 	}
 }
 
