@@ -64,20 +64,7 @@ func (r *checkedRun) recoverPair() {
 	if len(r.oracle.nodes[nodeA].replacedImages)+len(r.oracle.nodes[nodeB].replacedImages) > 0 {
 		r.runUntilInSync(operatorDelay)
 	}
-	r.overwriteBlocksThatStallResync()
 	r.endFaults()
-}
-
-// overwriteBlocksThatStallResync replaces each lost block that is unreadable on the primary, and reported as such.
-// If no node has its checksum, a resync waits for it, since nothing would keep the peer from serving its own copy.
-func (r *checkedRun) overwriteBlocksThatStallResync() {
-	for b := range r.oracle.iterateBlocks() {
-		id := r.record.Primary
-		if r.oracle.mayNeedOperator && r.oracle.getCopy(id, b) == nil && !r.runUntilInSync(operatorDelay) && isReported(r.listReports(), b, divergence.ReadError) {
-			require(b.lostAt != 0, "the resync waits for block %d of %s, although an intact copy was left", b.index, b.volume)
-			requireNoError(r.writeBlocks(id, b.volume, b.index, 1))
-		}
-	}
 }
 
 // acceptRefusedImages runs `volume accept-image` on each image for which id advises it, and restarts id if that has failed to start.
