@@ -2,7 +2,7 @@
 //
 // The archives in testdata are never regenerated. A release that changes the format adds one:
 //
-//	go test ./test/format -run Current -output "$PWD/test/format/testdata/format-3.tar.gz"
+//	go test ./test/format -run Current -output "$PWD/test/format/testdata/format-5.tar.gz"
 package format
 
 import (
@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,7 @@ func TestReleasedFormats(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			absolutePath, err := filepath.Abs(path)
 			require.NoError(t, err)
 			checkArchive(t, absolutePath)
@@ -80,9 +82,23 @@ func listReports(p *pairtest.Pair, node block.NodeID) (lines []string) {
 	return lines
 }
 
+// convertCrashedNode follows the refusals of node a, which has crashed and has a block without a good copy.
+func convertCrashedNode(t *testing.T, p *pairtest.Pair, format int) {
+	p.InstallOver(pairtest.BuildRelease(t, format))
+	p.StartPrevious(nodeA)
+	p.StopNodes(syscall.SIGTERM, nodeA)
+	p.RequireRefusal(nodeA, "--allow-unresolved", "convert")
+	p.RunCommand(nodeA, 0, "convert", "--allow-unresolved")
+}
+
 func checkArchive(t *testing.T, archivePath string) {
 	p := restoreArchive(t, archivePath)
 	reports := []string{"vm00 2+1 checksum-mismatch b true", "vm00 7+1 no-good-copy a false", "vm00 7+1 no-good-copy <nil> false"}
+
+	var format int
+	if _, err := fmt.Sscanf(filepath.Base(archivePath), "format-%d.tar.gz", &format); err == nil && format < 5 {
+		convertCrashedNode(t, p, format)
+	}
 
 	// Without peer and witness, node a can only show what it has loaded.
 	p.StartNodes(nodeA)
@@ -91,7 +107,7 @@ func checkArchive(t *testing.T, archivePath string) {
 
 	p.StartWitness()
 	p.StartNodes(nodeB)
-	if filepath.Base(archivePath) != "format-1.tar.gz" { // The empty witness lacks the degraded record, which had a lease.
+	if format != 1 { // The empty witness lacks the degraded record, which had a lease.
 		p.WaitUntil("node a accepts confirm-pair", func() bool { return p.GetService(nodeA).ConfirmPair(t.Context()) == nil })
 	}
 	require.Equal(t, nodeA, p.AwaitInSync())
@@ -101,7 +117,7 @@ func checkArchive(t *testing.T, archivePath string) {
 	require.Less(t, resync.TotalBytes, int64(vm00Size), "vm00's metadata was discarded as unusable")
 
 	// The extracted images are unchecked, so the nodes find the damaged block by themselves.
-	if filepath.Base(archivePath) == "format-1.tar.gz" {
+	if format == 1 {
 		reports = append(reports, "vm01 5+1 unverified <nil> false") // No checksum tells the write to suspectBlock from damage.
 	}
 	reports = append(reports, "vm00 100+1 checksum-mismatch a true")

@@ -16,6 +16,9 @@ import (
 // releaseCommits holds the commit of each earlier format.
 var releaseCommits = map[int]string{1: "2fc8806", 2: "cb9df79", 3: "009fd02", 4: "e2607a65"}
 
+// laterKeys matches the lines of a node.toml that some earlier release refuses.
+var laterKeys = regexp.MustCompile(`(?m)^(log_size|degraded_flush|polling) .*\n`)
+
 // BuildRelease returns the twindisk program of an earlier format. It builds that once, from the repository's history.
 func BuildRelease(t *testing.T, format int) string {
 	t.Helper()
@@ -57,7 +60,7 @@ func (p *Pair) SetSmallLog(isSmall bool, nodes ...block.NodeID) {
 	p.t.Helper()
 	for _, node := range nodes {
 		path := p.GetPath(node, "node.toml")
-		text := regexp.MustCompile(`(?m)^(log_size|degraded_flush).*\n`).ReplaceAllString(ReadText(path), "")
+		text := laterKeys.ReplaceAllString(ReadText(path), "")
 		if isSmall {
 			text = "log_size = '8MiB'\n" + text
 		}

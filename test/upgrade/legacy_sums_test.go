@@ -112,21 +112,12 @@ func TestCollisionFromBeforeUpgradeIsLeftToOperator(t *testing.T) {
 		p.WriteImage(p.GetImagePath(nodeA, "vm00"), collidingBlock*block.Size, buildCollision(t, original))
 		p.StartNodes(pairtest.Nodes...)
 		awaitCheckedImages(p, p.AwaitInSync())
-		require.Equal(t, divergence.Undecided, findReport(t, p, collidingBlock).Cause)
+		report := findReport(t, p, collidingBlock)
+		if strings.HasSuffix(t.Name(), "format-4") { // Its checksums tell the versions apart.
+			require.True(t, report.Repaired && *report.DamagedNode == nodeA, "%+v", report)
+		} else {
+			require.Equal(t, divergence.Undecided, report.Cause)
+		}
 		require.Equal(t, original, p.ReadImage(p.GetImagePath(nodeB, "vm00"), collidingBlock*block.Size, block.Size))
 	})
-}
-
-// Format 1 has no record of the writes before its crash, so the damage may be one of them.
-func TestDamageInMarkedRegionOfFormat1IsReported(t *testing.T) {
-	t.Parallel()
-	p := restoreArchive(t, "testdata/0.2.1/degraded-crashed.tar.gz", nil)
-	p.WriteImage(p.GetImagePath(nodeA, "vm00"), damagedBlock*block.Size, generateBlocks(damagedBlock, 1, damagedVersion))
-	p.StartWitness()
-	p.StartNodes(pairtest.Nodes...)
-	require.Equal(t, divergence.Unverified, findReport(t, p, damagedBlock).Cause)
-	requireQuarantined(t, p, generateBlocks(damagedBlock, 1, firstVersion))
-	for _, volume := range volumes {
-		p.RequireContent(nodeA, volume.name, firstLateBlock*block.Size, generateBlocks(firstLateBlock, lateBlockCount, lateVersion))
-	}
 }

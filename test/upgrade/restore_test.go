@@ -38,7 +38,7 @@ func restoreArchive(t *testing.T, archivePath string, rebootedNodes []block.Node
 			bootID = "an earlier boot"
 		}
 		editEnvelopes(t, p.GetPath(node, "metadata/superblock*"), "TWDSUPER", func(payload []byte) []byte {
-			payload = regexp.MustCompile(`"files":\[\d+,\d+\],`).ReplaceAll(payload, nil)
+			payload = regexp.MustCompile(`"files":\[\d+,\d+\],|"peer_address":"[^"]*",`).ReplaceAll(payload, nil)
 			return regexp.MustCompile(`"complete_boot":"[^"]+"`).ReplaceAll(payload, fmt.Appendf(nil, `"complete_boot":%q`, bootID))
 		})
 		editEnvelopes(t, p.GetPath(node, "metadata/catalog*"), "TWDCATLG", func(payload []byte) []byte {

@@ -23,17 +23,15 @@ func restartWithFullQuarantine(t *testing.T, p *pairtest.Pair) {
 	p.StartNodes(pairtest.Nodes...)
 }
 
-func TestFullQuarantinePostponesResyncOfUndecidedBlockUntilWholeWrite(t *testing.T) {
+func TestResyncCopiesRewrittenUndecidedBlockDespiteFullQuarantine(t *testing.T) {
 	for name, test := range map[string]struct {
 		mirroredLength, soleLength int
-		isCopied                   bool
 	}{
-		"whole write of the sole node":   {0, block.Size, true},
-		"whole write before the outage":  {block.Size, block.SectorSize, true},
-		"partial write of the sole node": {0, block.SectorSize, false},
+		"whole write of the sole node":  {0, block.Size},
+		"whole write before the outage": {block.Size, block.SectorSize},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, copies := startWithUndecidedBlock(t)
+			p, _ := startWithUndecidedBlock(t)
 			restartWithFullQuarantine(t, p)
 			primary := p.AwaitInSync()
 			if test.mirroredLength > 0 {
@@ -43,10 +41,7 @@ func TestFullQuarantinePostponesResyncOfUndecidedBlockUntilWholeWrite(t *testing
 			p.WriteVolume(primary, "vm00", collidingBlock*block.Size, pairtest.GenerateData(2, test.soleLength))
 			p.StartNodes(primary.Peer())
 			p.AwaitInSync()
-			expected := copies[primary.Peer()]
-			if test.isCopied {
-				expected = p.ReadImage(p.GetImagePath(primary, "vm00"), collidingBlock*block.Size, block.Size)
-			}
+			expected := p.ReadImage(p.GetImagePath(primary, "vm00"), collidingBlock*block.Size, block.Size)
 			require.Equal(t, expected, p.ReadImage(p.GetImagePath(primary.Peer(), "vm00"), collidingBlock*block.Size, block.Size))
 		})
 	}

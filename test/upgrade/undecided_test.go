@@ -53,13 +53,13 @@ func TestPartialWriteToUndecidedBlockFailsUntilWholeWrite(t *testing.T) {
 	require.NoError(t, disk.Write(t.Context(), collidingBlock*block.Size, pairtest.GenerateData(3, block.SectorSize)))
 }
 
-func TestResyncKeepsUndecidedCopyAfterPartialWriteOfSoleNode(t *testing.T) {
+func TestPartialWriteOfSoleNodeToUndecidedBlockFails(t *testing.T) {
 	p, copies := startWithUndecidedBlock(t)
 	primary := p.AwaitInSync()
 	p.StopNodes(syscall.SIGTERM, primary.Peer())
-	p.WriteVolume(primary, "vm00", collidingBlock*block.Size, pairtest.GenerateData(1, block.SectorSize))
+	p.AwaitDegraded(primary)
+	disk := p.OpenDisk(primary, "vm00")
+	require.Error(t, disk.Write(t.Context(), collidingBlock*block.Size, pairtest.GenerateData(1, block.SectorSize)))
 	p.StartNodes(primary.Peer())
-	p.AwaitProven()
-	p.RequireIdentical("vm00")
-	requireQuarantined(t, p, copies[primary.Peer()])
+	requireUndecidedCopies(t, p, copies)
 }

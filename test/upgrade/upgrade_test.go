@@ -121,7 +121,11 @@ func recoverWithPreviousRelease(t *testing.T, p *pairtest.Pair, state state, for
 		p.StopNodes(syscall.SIGTERM, nodeA)
 		return
 	}
-	p.AwaitInSync()
+	p.WaitUntil("the previous release has compared the marked regions", func() bool {
+		primary, isInSync := p.IsInSync()
+		status := p.GetStatus(primary)
+		return isInSync && status.DirtyBytes == 0 && status.DeferredVolumeCount == 0
+	})
 	p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
 	p.SetSmallLog(true, pairtest.Nodes...)
 }

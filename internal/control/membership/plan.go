@@ -98,7 +98,7 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 // findAuthorities returns Plan.IsAuthority, or an error if no node qualifies.
 func findAuthorities(hellos [2]Hello) (isAuthority [2]bool, err error) {
 	for node, hello := range hellos {
-		isAuthority[node] = hello.isAuthority() && !isUnawareOfFormat1Failure(hello, hellos[hello.Node.Peer()])
+		isAuthority[node] = hello.isAuthority()
 	}
 	if isAuthority == [2]bool{} {
 		err = fmt.Errorf("node %s should hold the latest writes, but its disk is old, empty or partly resynced: restore it, or run `twindisk promote --force` on the node to keep",

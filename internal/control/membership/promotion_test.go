@@ -232,12 +232,8 @@ func TestNodeWithoutRecordDivergesFromPromotedPeer(t *testing.T) {
 	})
 }
 
-// Release 0.4.0 has stored these states.
+// Release 0.4.0 has stored this state.
 func TestStoredPromotionOfFormat4(t *testing.T) {
-	var unexamined State
-	require.NoError(t, json.Unmarshal([]byte(`{"defect":"inconsistent","has_unexamined_images":true}`), &unexamined))
-	require.Equal(t, Diverged, unexamined.Defect)
-
 	f := newFixture(t)
 	unwritten := f.b.stored
 	require.NoError(t, json.Unmarshal([]byte(`{"disk":"disk-b","is_contested":true,"history":{"promoted_at":5},

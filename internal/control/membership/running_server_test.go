@@ -13,7 +13,7 @@ import (
 func (n *testNode) joinProblems() string { return strings.Join(n.ListProblems(n.f.now), "\n") }
 
 func TestIncompatiblePeerIsTheFirstProblemAndPreventsPromotion(t *testing.T) {
-	f := newFormat1Fixture(t, true, "")
+	f := newFormat1Fixture(t, true)
 	f.run(time.Second, f.b)
 	require.Contains(t, f.b.joinProblems(), "promote --force")
 
@@ -27,7 +27,7 @@ func TestIncompatiblePeerIsTheFirstProblemAndPreventsPromotion(t *testing.T) {
 }
 
 func TestStatusAtTheWitnessShowsAPeerThatServesWithoutALease(t *testing.T) {
-	f := newFormat1Fixture(t, true, "")
+	f := newFormat1Fixture(t, true)
 	f.witness.ServingReports[block.NodeA] = 1
 	f.run(time.Second, f.b)
 	since := f.now
@@ -48,7 +48,7 @@ func TestStatusAtTheWitnessShowsAPeerThatServesWithoutALease(t *testing.T) {
 }
 
 func TestRejectedHelloShowsAPeerThatServes(t *testing.T) {
-	f := newFormat1Fixture(t, true, "")
+	f := newFormat1Fixture(t, true)
 	since := f.now
 	f.run(time.Second, f.b)
 	f.b.ReportServingPeer(f.now)

@@ -207,7 +207,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
 	m.session.isSynced, m.requiresResync, m.hasUnmirroredWrites, m.state.Defect = true, false, false, NoDefect
-	m.state.Format1, m.state.IsRolledBack = Format1Evidence{}, false
+	m.state.IsRolledBack = false
 	m.becomeUpToDate()
 }
 

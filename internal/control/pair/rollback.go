@@ -27,7 +27,7 @@ func (p *Pair) inspectReplicas(t *task.Task) {
 			p.machine.ReportPossibleRestore()
 		} else if v.IsCurrent() {
 			p.startPositions[v.entry.ID] = position
-			if isDirty && v.entry.ReadySize > 0 {
+			if isDirty && v.entry.ReadySize > 0 && !position.IsInFirstSeries() {
 				p.machine.ReportUnmirroredWrites()
 			}
 		}

@@ -83,7 +83,8 @@ func (v *Volume) startReadRecovery(op *operation) {
 			}
 			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
-			case op.request.Op != block.OpRead && slices.ContainsFunc(outcome.Reports, isUndecidedReport):
+			case op.request.Op != block.OpRead && slices.ContainsFunc(outcome.Reports, isUndecidedReport),
+				c == nil && v.mergesUndecidedBlock(op):
 				v.handleBadRead(op) // The merged block would replace the rest of the peer's copy.
 				return
 			case outcome.isReadable:

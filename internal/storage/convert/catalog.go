@@ -32,7 +32,7 @@ type oldCatalog struct {
 
 // readCatalog blocks.
 func (c *converter) readCatalog() (*oldCatalog, error) {
-	catalog, _, err := metadata.ReadMirrored(c.Files, &metadata.ReadErrors{}, c.Logger, c.getPath(catalogName),
+	catalog, _, err := metadata.ReadMirrored(c.Files, &metadata.ReadErrors{}, discardLogger, c.getPath(catalogName),
 		func(content []byte) (*oldCatalog, uint64, error) {
 			catalog, err := decodeCatalog(content)
 			if storeID := c.superblock.Catalog.StoreID; err == nil && storeID != 0 && catalog.StoreID != 0 &&

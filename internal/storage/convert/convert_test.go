@@ -217,7 +217,13 @@ func TestOpenQuestions(t *testing.T) {
 		edit     func(f *fixture)
 		expected convertedVolume
 	}{
-		"1 blocks have no good copy": {func(f *fixture) { f.setBlockSets(nil, one, 0) }, convertedVolume{Bad: one}},
+		"1 blocks have no good copy": {
+			func(f *fixture) {
+				f.setBlockSets(nil, one, 0)
+				f.setEntries(logEntry{kind: kindVersion, blocks: one[0]})
+			},
+			convertedVolume{Dirty: one, Bad: one},
+		},
 		"since a crash":              {func(f *fixture) { f.setBlockSets(one, nil, 0) }, convertedVolume{Dirty: one}},
 		"never-copied": {
 			func(f *fixture) { f.setBlockSets(one, nil, defectOutdated) },
@@ -249,6 +255,15 @@ func TestOpenQuestions(t *testing.T) {
 			require.Equal(t, test.expected, actual, text)
 		}
 	}
+}
+
+func TestBlockWithoutGoodCopyOnEitherNode(t *testing.T) {
+	f := newFixture(t, 4, "in-sync", nodeB, 1)
+	f.setBlockSets(nil, listBlocks(5), 0)
+	require.Equal(t, listBlocks(5), f.requireConversion().volumes["vm01"].Bad)
+	f = newFixture(t, 3, "in-sync", nodeB, 1) // Its CRC32C would be lost.
+	f.setBlockSets(nil, listBlocks(5), 0)
+	f.requireRefusal(ErrUnresolved, "no good copy")
 }
 
 func TestUnfinishedPromotionIsRefused(t *testing.T) {
@@ -327,6 +342,8 @@ func TestMembershipIsMigrated(t *testing.T) {
 		{3, `"checkpoint"`, `"defect":"outdated","checkpoint"`, func(s *membership.State) {
 			s.Defect, s.IsRolledBack = membership.Outdated, true
 		}},
+		{4, `"checkpoint"`, `"defect":"inconsistent","has_unexamined_images":true,"checkpoint"`,
+			func(s *membership.State) { s.Defect = membership.Diverged }},
 		{4, `"checkpoint"`, `"defect":"outdated","checkpoint"`, func(s *membership.State) {
 			s.Defect = membership.Outdated
 		}},
@@ -337,6 +354,7 @@ func TestMembershipIsMigrated(t *testing.T) {
 		test.edit(&expected)
 		f := newFixture(t, test.format, "in-sync", nodeB, 1)
 		f.editMembership(test.pattern, test.replacement)
+		f.options.AllowsUnresolved = true
 		converted := f.requireConversion()
 		require.Equal(t, expected, converted.superblock.Membership)
 		require.Equal(t, expected.IsRolledBack, converted.volumes["vm00"].Condition == volumestate.RolledBack)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -28,6 +29,9 @@ const (
 
 // The suffixes of a volume's files that only the earlier formats have.
 var oldSuffixes = []string{".log", ".log.mirror", ".summary", ".intent", ".image", ".state", ".state.mirror"}
+
+// discardLogger hides that an old file lacks its mirror, as each does in format 1.
+var discardLogger = slog.New(slog.DiscardHandler)
 
 // oldFile is a file that cannot be written. A missing one reads as zeros.
 type oldFile struct {

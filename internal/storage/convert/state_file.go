@@ -31,6 +31,7 @@ type stateFile struct {
 	Log                logLayout                       `json:"log"`
 	IsConnected        bool                            `json:"is_connected"`
 	HasLostWrites      bool                            `json:"has_lost_writes"`
+	HasServedAlone     bool                            `json:"has_served_alone"`
 	StaleTablePosition uint64                          `json:"stale_table_position"`
 	Stage              volumestate.Stage               `json:"stage"`
 	Sets               [][]byte                        `json:"sets"`
@@ -65,7 +66,7 @@ func (c *converter) readStateFile(v *oldVolume) (*stateFile, error) {
 		return s, s.Generation, err
 	}
 	var readErrors metadata.ReadErrors
-	s, _, err := metadata.ReadMirrored(c.Files, &readErrors, c.Logger, v.prefix+".state", decode)
+	s, _, err := metadata.ReadMirrored(c.Files, &readErrors, discardLogger, v.prefix+".state", decode)
 	if err == nil && s.format == 1 {
 		err = c.readFormat1Files(v, s)
 	}

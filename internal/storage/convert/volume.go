@@ -173,7 +173,7 @@ func (v *oldVolume) findOpenQuestion(isListedAlone bool) string {
 	switch {
 	case v.condition != volumestate.Current:
 		return fmt.Sprintf("its copy is %s", v.condition)
-	case !v.bad.IsEmpty():
+	case !v.bad.IsEmpty() && (!v.legacy.IsEmpty() || v.bad.CountShared(&v.dirty) > 0): // The peer may have one.
 		return fmt.Sprintf("%d blocks have no good copy", v.bad.Count())
 	case v.state.StaleTablePosition == math.MaxUint64:
 		return "its checksums may precede a forced promotion"

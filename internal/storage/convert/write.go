@@ -20,8 +20,8 @@ import (
 // writeBackPollInterval separates the checks of a congested table.
 const writeBackPollInterval = time.Millisecond
 
-// firstPosition is the write position of each converted replica. At 0 it would count as unused.
-const firstPosition = 1
+// firstPosition is the write position of a converted replica that has not served alone. At 0 it would count as unused.
+const firstPosition replica.Position = 1
 
 func (c *converter) writeVolumes(t *task.Task, volumes []*oldVolume) error {
 	log, err := replica.OpenStore(t, c.scheduler, c.Options.Options)
@@ -51,7 +51,10 @@ func (c *converter) writeVolume(t *task.Task, log *replica.Store, v *oldVolume) 
 		return err
 	}
 	state.Header = log.NewHeader()
-	state.Position, state.Condition, state.Stage = firstPosition, v.condition, v.state.Stage
+	state.Position, state.Condition, state.Stage = uint64(firstPosition), v.condition, v.state.Stage
+	if v.state.HasServedAlone || c.superblock.isListedAlone() {
+		state.Position = uint64(firstPosition.GetNextSeries())
+	}
 	state.NewestWrites = v.state.NewestWrites
 	if image := v.state.Image; image.Path != "" && v.entry.Paths[c.Node] == "" {
 		state.Image = volumestate.ImageFile{Name: filepath.Base(image.Path), Identity: image.Identity}
@@ -80,7 +83,7 @@ func (c *converter) correctTable(t *task.Task, v *oldVolume, state *volumestate.
 		}
 	}
 	state.CleanStop = volumestate.CleanStop{
-		ChangeToken: v.state.ChangeToken, Position: firstPosition, Unchecked: v.unchecked,
+		ChangeToken: v.state.ChangeToken, Position: state.Position, Unchecked: v.unchecked,
 	}
 	return waitForWriteBack(t, state.Table)
 }

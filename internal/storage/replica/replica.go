@@ -40,6 +40,9 @@ const seriesGap = 1 << 20
 // GetNextSeries returns the position at which a connection, or service alone, continues after p.
 func (p Position) GetNextSeries() Position { return p + seriesGap }
 
+// IsInFirstSeries reports that a replica at p has neither connected nor served alone. A converted one may still be dirty.
+func (p Position) IsInFirstSeries() bool { return p < seriesGap }
+
 // Paths names the files of a replica.
 type Paths struct {
 	Image string
