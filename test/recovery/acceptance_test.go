@@ -73,7 +73,7 @@ func TestForcedPromotionAfterOutageReleasesNoDamage(t *testing.T) {
 				p.cutPower(pairtest.Nodes...)
 				p.replaceOldBlocks("damage", damaged)
 				p.StartNodes(damaged)
-				p.promote(damaged)
+				promoteNode(p.Pair, damaged)
 				if readsAlone {
 					p.requireOldBlocksFail(damaged)
 					p.KillNodes(damaged)
@@ -81,7 +81,7 @@ func TestForcedPromotionAfterOutageReleasesNoDamage(t *testing.T) {
 					p.AwaitDegraded(damaged)
 					p.requireOldBlocksFail(damaged)
 				}
-				p.rejoin(damaged.Peer())
+				rejoinNode(p.Pair, damaged.Peer())
 				p.requireBlocks(firstOldIndex, oldCount) // The rejoining node is no source without this command.
 				repair := p.StartCommand(p.AwaitInSync(), "repair", "vm00", "--source", damaged.Peer().String(), "--accept-loss",
 					"--offset", strconv.Itoa(firstOldIndex*block.Size), "--length", strconv.Itoa(oldCount*block.Size))
@@ -99,12 +99,11 @@ func TestOperatorAcceptsLossOnNodeThatServesAloneAfterOutage(t *testing.T) {
 	intact := generateBlocks("vm00", firstOldIndex, oldCount, "cold")
 	p.expectOldBlocks(p.replaceOldBlocks("damage", nodeA))
 	p.StartNodes(nodeA)
-	p.promote(nodeA)
+	promoteNode(p.Pair, nodeA)
 	p.requireOldBlocksFail(nodeA)
-	repair := p.startAcceptingLoss(nodeA)
-	require.Contains(t, []int{0, 1}, repair.AwaitExitCode(), "%s", &repair.ErrorOutput)
+	p.acceptOwnBlocks(nodeA, firstOldIndex, oldCount)
 	p.RequireContent(nodeA, "vm00", 0, p.expected)
-	p.rejoin(nodeB)
+	rejoinNode(p.Pair, nodeB)
 	p.requireBlocks(0, 0)
 	p.requireKeptBlocks(intact)
 }

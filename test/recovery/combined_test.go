@@ -252,7 +252,10 @@ func TestSurvivorWithoutItsLogsIsPromoted(t *testing.T) {
 		return isInSync || p.StartCommand(nodeB, "rejoin", "--discard-local-writes", "--yes").AwaitExitCode() == 0
 	})
 	p.AwaitInSync()
+	p.requireReadsFail(nodeA, 100, 50)
+	p.acceptOwnBlocks(nodeA, 100, 50)
 	p.RequireContent(nodeA, "vm00", 100*block.Size, p.expected[100*block.Size:150*block.Size])
+	p.requireReadsFail(nodeA, 300, 1)
 	// No checksum tells the damage from a degraded write, so the other copy must be kept.
 	require.True(t, listReportedBlocks(append(p.ListReports(nodeA), p.ListReports(nodeB)...))[blockID{"vm00", 300}], "the damaged block is not reported")
 	runProgram(t, "grep", "-rqaF", "vm00 300 cold", p.GetPath(nodeA, "metadata/quarantine"), p.GetImagePath(nodeB, "vm00"))

@@ -9,39 +9,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/base/block"
-	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
 
-// A crashed survivor starts on a copy of its image, and replays its payloads into that. The original then returns without them.
+// A crashed survivor starts on a copy of its image. The original then returns.
 
 func (p *filledPair) exchangeAndAccept(imagePath, otherPath string) {
 	exchangeFiles(p.t, imagePath, otherPath)
 	p.RunCommand(nodeA, 0, "volume", "accept-image", imagePath)
 }
 
-// replayIntoCopy returns the path at which it has left the copy. Node a is stopped, and has its original image again.
-func replayIntoCopy(p *filledPair, imagePath string, signal syscall.Signal) (copyPath string) {
+// runOnCopy returns the path at which it has left the copy. Node a is stopped, and has its original image again.
+func runOnCopy(p *filledPair, imagePath string, signal syscall.Signal) (copyPath string) {
 	p.degrade()
-	p.writePendingPayload(powerloss.FailingSyncs)
+	p.writeUnflushed(soleWriteIndex, soleWriteCount, "unflushed")
 	p.cutPower(nodeA)
-	p.setDiskFault(nodeA, "")
 	copyPath = p.GetPath(nodeA, "copy")
-	p.WriteImage(imagePath, pendingIndex*block.Size, generateBlocks("vm00", pendingIndex, pendingCount, "cold"))
 	require.NoError(p.t, os.WriteFile(copyPath, readFile(p.t, imagePath), 0o600))
 	p.exchangeAndAccept(imagePath, copyPath)
 	p.restartOnHealthyDisk()
-	if signal == syscall.SIGKILL {
-		p.WaitUntil("the copy has every write", func() bool { return bytes.Equal(p.expected, p.ReadImage(imagePath, 0, len(p.expected))) })
-	}
 	p.StopNodes(signal, nodeA)
 	exchangeFiles(p.t, imagePath, copyPath)
 	require.True(p.t, bytes.Equal(p.expected, p.ReadImage(copyPath, 0, len(p.expected))), "the copy lacks a write")
 	return copyPath
 }
 
-func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
+func TestOriginalImageHasEveryWriteAfterRunOnCopy(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		hasPeer bool
@@ -50,8 +43,8 @@ func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 		"alone": {false, syscall.SIGTERM}, "alone, killed": {false, syscall.SIGKILL}, "with the peer": {true, syscall.SIGTERM},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := startPairWithPayloads(t)
-			copyPath := replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"), test.signal)
+			p := startFilledPair(t)
+			copyPath := runOnCopy(p, p.GetImagePath(nodeA, "vm00"), test.signal)
 			p.RunCommand(nodeA, 0, "volume", "accept-image", p.GetImagePath(nodeA, "vm00"))
 			if test.hasPeer {
 				p.StartNodes(nodeA)
@@ -75,14 +68,14 @@ func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 }
 
 // The survivor has recorded the copy, so it no longer uses the original.
-func TestSurvivorRefusesNamedOriginalAfterReplayIntoCopy(t *testing.T) {
+func TestSurvivorRefusesNamedOriginalAfterRunOnCopy(t *testing.T) {
 	t.Parallel()
-	p := &filledPair{Pair: startPayloadCluster(t, 0), t: t}
+	p := &filledPair{Pair: pairtest.Start(t, 0, 0), t: t}
 	imagePath := p.GetPath(nodeA, namedImageTarget)
 	require.NoError(t, os.WriteFile(imagePath, nil, 0o600))
 	p.RunCommand(nodeA, 0, "volume", "create", "vm00", "--size", strconv.Itoa(smallVolumeSize), "--path-a", imagePath)
 	p.expected = writeVersion(p.Pair, nodeA, 0, filledBlockCount, "cold")
-	copyPath := replayIntoCopy(p, imagePath, syscall.SIGTERM)
+	copyPath := runOnCopy(p, imagePath, syscall.SIGTERM)
 	p.RequireRefusal(nodeA, imagePath+" is not this volume's image", "node")
 
 	exchangeFiles(t, imagePath, copyPath)

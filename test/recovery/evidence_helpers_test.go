@@ -109,21 +109,21 @@ func (p *filledPair) waitUntilHealthy() {
 	}
 }
 
-func (p *filledPair) promote(node block.NodeID) {
-	p.t.Helper()
+func promoteNode(p *pairtest.Pair, node block.NodeID) {
 	p.WaitUntil("a node is promoted", func() bool { return p.StartCommand(node, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 	p.AwaitDegraded(node)
 }
 
-// startAcceptingLoss makes node serve its own copy of the old blocks.
-func (p *filledPair) startAcceptingLoss(node block.NodeID) *pairtest.Command {
-	offset, length := strconv.Itoa(firstOldIndex*block.Size), strconv.Itoa(oldCount*block.Size)
-	return p.StartCommand(node, "repair", "vm00", "--source", node.String(), "--accept-loss", "--offset", offset, "--length", length)
+// acceptOwnBlocks makes node serve its own copy of count blocks from firstIndex.
+func (p *filledPair) acceptOwnBlocks(node block.NodeID, firstIndex, count int) {
+	p.t.Helper()
+	repair := p.StartCommand(node, "repair", "vm00", "--source", node.String(), "--accept-loss",
+		"--offset", strconv.Itoa(firstIndex*block.Size), "--length", strconv.Itoa(count*block.Size))
+	require.Contains(p.t, []int{0, 1}, repair.AwaitExitCode(), "%s", &repair.ErrorOutput)
 }
 
-// rejoin starts node, and discards its writes if it has diverged.
-func (p *filledPair) rejoin(node block.NodeID) {
-	p.t.Helper()
+// rejoinNode starts node, and discards its writes if it has diverged.
+func rejoinNode(p *pairtest.Pair, node block.NodeID) {
 	p.StartNodes(node)
 	p.WaitUntil("a node rejoins", func() bool {
 		_, isInSync := p.IsInSync()

@@ -2,47 +2,74 @@ package recovery
 
 import (
 	"bytes"
-	"encoding/json"
-	"os"
+	"errors"
+	"log/slog"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/storage/envelope"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/metadata"
+	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
 
-// addDirtyBlocks adds blocks to the first set of a stopped node's state file, as a long degraded period would.
-func addDirtyBlocks(t *testing.T, path string, blocks *rangeset.Set) {
-	const magic = "TWDSTATE"
-	payload, _, err := envelope.Decode(magic, readFile(t, path))
+// addDirtyBlocks adds blocks to the dirty set of each volume of the stopped node a, as a long degraded period would.
+func addDirtyBlocks(t *testing.T, p *pairtest.Pair, blocks *rangeset.Set) {
+	loops, err := eventloop.NewGroup()
 	require.NoError(t, err)
-	header, summary, _ := bytes.Cut(payload, []byte{'\n'})
-	var fields map[string]json.RawMessage
-	var sets [][]byte
-	require.NoError(t, json.Unmarshal(header, &fields))
-	require.NoError(t, json.Unmarshal(fields["sets"], &sets))
-	dirty, err := rangeset.Decode(sets[0])
+	defer loops.Close()
+	disk, err := store.NewDisk()
 	require.NoError(t, err)
-	dirty.AddSet(blocks)
-	sets[0] = dirty.Encode()
-	fields["sets"], err = json.Marshal(sets)
+	defer disk.Close()
+	loop, settings := loops.NewLoop(), p.LoadConfig(nodeA)
+	defer loop.Close()
+	disk.ControlLoop = loop
+	paths, err := filepath.Glob(p.GetPath(nodeA, "metadata/volumes/*.checkpoint"))
 	require.NoError(t, err)
-	header, err = json.Marshal(fields)
-	require.NoError(t, err)
-	content := envelope.Encode(magic, append(append(header, '\n'), summary...))
-	for _, suffix := range []string{"", metadata.MirrorSuffix} {
-		require.NoError(t, os.WriteFile(path+suffix, content, 0o600))
+	edit := func(t *task.Task) error {
+		superblocks, err := metadata.OpenSuperblockStore(disk, p.GetPath(nodeA, "metadata/superblock"), loop)
+		if err != nil {
+			return err
+		}
+		defer superblocks.Close()
+		superblock, err := superblocks.Read(t, slog.Default(), settings.Pair, nodeA, 0)
+		if err != nil {
+			return err
+		}
+		return task.ForEach(t, paths, 1, func(t *task.Task, path string) error {
+			prefix := strings.TrimSuffix(path, ".checkpoint")
+			volumeID, err := strconv.ParseUint(filepath.Base(prefix), 16, 64)
+			if err != nil {
+				return err
+			}
+			state, err := volumestate.Open(t, volumestate.Options{
+				FileSystem: disk, Executor: loop, Cache: checksum.NewCache(16 * mib), Path: prefix,
+				ID: xxh3.HashStringSeed(superblock.Membership.Disk, volumeID),
+			})
+			if err != nil {
+				return err
+			}
+			state.Dirty.AddSet(blocks)
+			return errors.Join(state.Store(t), state.Close(t))
+		})
 	}
+	scheduler, result := task.NewScheduler(loop), make(chan error)
+	loop.Post(func() { scheduler.Go(func(t *task.Task) { result <- edit(t) }) })
+	require.NoError(t, <-result)
 }
 
 // Each volume's dirty set has 3.3 MB. With -full, the pair has 40 volumes and the default timeouts.
@@ -63,12 +90,7 @@ func TestPairRejoinsWithEverySecondBlockDirty(t *testing.T) {
 	for index := int64(0); index < volumeSize/block.Size; index += 2 {
 		everySecond.Add(rangeset.Range{First: index, Count: 1})
 	}
-	paths, err := filepath.Glob(p.GetPath(nodeA, "metadata/volumes/*.state"))
-	require.NoError(t, err)
-	require.Len(t, paths, volumeCount)
-	for _, path := range paths {
-		addDirtyBlocks(t, path, &everySecond)
-	}
+	addDirtyBlocks(t, p, &everySecond)
 	p.StartNodes(nodeA)
 	p.WaitUntil("node a serves its dirty volumes", func() bool {
 		status := p.GetStatus(nodeA)

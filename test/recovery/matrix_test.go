@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,11 +41,11 @@ var pinnedCells = []cell{
 	{situations[0], powerLoss, "metadata/volumes/ID.checksums+mirror", missing, true},
 	{situations[1], powerLoss, "metadata/catalog", missing, true},
 	{situations[2], powerLoss, "metadata/catalog", flipped, true},
-	{situations[3], powerLoss, "metadata/volumes/ID.state+mirror", stale, true},
+	{situations[3], powerLoss, "metadata/volumes/ID.checkpoint+mirror", stale, true},
 	{situations[3], powerLoss, "metadata/superblock+mirror", missing, true},
 	{situations[4], kill, "metadata/volumes/ID.checksums+mirror", missing, true},
-	{situations[4], powerLoss, "metadata/volumes/ID.log+mirror", lagging, false},
-	{situations[4], powerLoss, "metadata/group-log+mirror", lagging, true},
+	{situations[4], powerLoss, "metadata/volumes/ID.checkpoint+mirror", lagging, false},
+	{situations[4], powerLoss, "metadata/log+mirror", lagging, true},
 	{situations[4], powerLoss, namedImageTarget, lagging, false},
 }
 
@@ -98,8 +100,8 @@ func TestMatrix(t *testing.T) {
 func (c cell) mayNeedOperator() bool {
 	isDeviceMissing := c.target == namedImageTarget && c.damage == missing
 	// The survivor is the only replica that the witness lists. So is a node whose clean stop comes just after its peer's.
-	// The group log has a third file, and the state file or the peer has each checksum that the table's files lose.
-	isReplaceable := strings.Contains(c.target, "group-log") || strings.Contains(c.target, ".checksums")
+	// The checkpoint or the peer has each checksum that the table's files lose.
+	isReplaceable := strings.Contains(c.target, ".checksums")
 	isOnlyEvidenceLost := strings.HasSuffix(c.target, bothCopies) && !isReplaceable && (c.isDegraded || c.stopsPeer && c.stop == cleanStop)
 	// A node does not start with another node's superblock, or with every copy of its own invalid.
 	isSuperblockRefused := strings.HasPrefix(c.target, "metadata/superblock") && (c.damage == exchanged || c.damage == flipped && strings.HasSuffix(c.target, bothCopies))
@@ -149,8 +151,30 @@ func (s *scenario) restartNodes(before [2]images) (isInSync bool) {
 	}) && !hasExited()
 }
 
+// promoteFaultyNode runs the operator's commands for a sole node whose log or checkpoint is lost or old.
+// No read may return wrong data before `repair --accept-loss`, and afterwards the node must serve its image.
+func (s *scenario) promoteFaultyNode(before [2]images) {
+	node := s.faultyNode
+	s.StopNodes(syscall.SIGTERM, node.Peer())
+	promoteNode(s.Pair, node)
+	s.readVolumes(node)
+	rejoinNode(s.Pair, node.Peer())
+	s.MakePrimary(node)
+	s.readVolumes(node)
+	for _, volume := range volumes {
+		repair := s.StartCommand(node, "repair", volume, "--source", node.String(), "--accept-loss",
+			"--offset", "0", "--length", strconv.Itoa(finalBlockCount*block.Size))
+		require.Contains(s.t, []int{0, 1}, repair.AwaitExitCode(), "%s", &repair.ErrorOutput)
+		data, err := s.ReadVolume(node, volume, 0, finalBlockCount*block.Size)
+		require.NoError(s.t, err)
+		s.requireNoBlocks(listBlocks(func(id blockID) bool {
+			served := getBlock(data, id.index)
+			return id.volume == volume && !s.isCorrect(id, served) && !bytes.Equal(served, getBlock(before[node][volume], id.index))
+		}), "the accepted blocks are neither correct nor those of the promoted image")
+	}
+}
+
 func (s *scenario) damageAndRecover() outcome {
-	logged := s.listLoggedBlocks()
 	if s.hasDamagedData {
 		for _, id := range damagedBlocks {
 			s.flipDataBit(s.faultyNode, id)
@@ -158,8 +182,6 @@ func (s *scenario) damageAndRecover() outcome {
 	}
 	s.damageTarget()
 	before := s.readImages()
-	s.replayConflicts = s.listReplayConflicts(before[s.faultyNode])
-	s.replayBlocks(before[s.faultyNode], logged)
 
 	var failedBlocks []blockID
 	isInSync := s.restartNodes(before)
@@ -171,19 +193,17 @@ func (s *scenario) damageAndRecover() outcome {
 		failedBlocks = append(failedBlocks, s.readVolumes(primary.Peer())...)
 	}
 	after := s.readImages()
-	if !isInSync {
-		// A node that does not start keeps them in its log.
-		s.replayBlocks(after[s.faultyNode], logged)
-	}
 	overwrittenBlocks := listBlocks(func(id blockID) bool { return s.isStored(before, id) && !s.isStored(after, id) })
-	s.requireNoBlocks(slices.DeleteFunc(overwrittenBlocks, func(id blockID) bool { return s.isSavedByReplay(before, after, id) }), "the only good copy was destroyed")
+	s.requireNoBlocks(overwrittenBlocks, "the only good copy was destroyed")
 	if !isInSync {
 		require.True(s.t, s.mayNeedOperator(), "the pair does not return to in-sync")
+		if isLostEvidence := strings.Contains(s.target, ".checkpoint") || strings.HasPrefix(s.target, "metadata/log"); isLostEvidence {
+			s.promoteFaultyNode(before)
+		}
 		return neededOperator
 	}
 	s.checkReports(before)
 	intactBlocks := slices.DeleteFunc(slices.Clone(failedBlocks), func(id blockID) bool { return !s.hasGoodCopy(before, id) })
-	intactBlocks = slices.DeleteFunc(intactBlocks, func(id blockID) bool { return s.mayBeUnprovable(before, id) })
 	if !s.mayNeedOperator() {
 		s.requireNoBlocks(intactBlocks, "reads fail although a good copy existed")
 	}

@@ -81,8 +81,8 @@ func (p *filledPair) recoverWithOperator(promoted block.NodeID) {
 	p.StartNodes(pairtest.Nodes...)
 	if !pollUntil(refusalDuration, func() bool { return p.GetStatus(nodeA).Serving || p.GetStatus(nodeB).Serving }) {
 		p.StopNodes(syscall.SIGTERM, promoted.Peer())
-		p.promote(promoted)
-		p.rejoin(promoted.Peer())
+		promoteNode(p.Pair, promoted)
+		rejoinNode(p.Pair, promoted.Peer())
 	}
 	require.Contains(p.t, []int{0, 1}, p.StartCommand(p.AwaitProven(), "verify", "run").AwaitExitCode())
 }

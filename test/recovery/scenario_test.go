@@ -87,8 +87,6 @@ type scenario struct {
 	// backup holds the stale or lagging content of the target.
 	backup        [][]byte
 	hasFailedRead map[blockID]bool
-	// replayConflicts is the result of listReplayConflicts after the damage.
-	replayConflicts []blockID
 }
 
 // prepareScenario returns a pair whose nodes have stopped as c says, before any damage.
@@ -137,7 +135,7 @@ func (s *scenario) createVolumes() {
 	require.Equal(s.t, nodeA, s.AwaitInSync())
 }
 
-// writeBlocks writes to both volumes. A survivor writes the flushed requests in place, and logs the payloads of the others.
+// writeBlocks writes to both volumes.
 func (s *scenario) writeBlocks(firstIndex, count int, version string, isFlushed bool) {
 	requestLength := max(16, count/8) * block.Size
 	if !isFlushed {
