@@ -58,6 +58,10 @@ A per-VM hook needs only `TWINDISK_VM`, which is on the list. `on_promote` and a
 
 The service is not `PartOf` the node's unit: after `systemctl stop twindisk`, a shutdown would find it stopped. So it reads the configuration at each request.
 
+Root also reads every user's command lines, which a review found to be forgeable input. A newline in a `-pidfile` argument made `qemu-vms` kill any process.
+A copy of a domain's arguments with another socket made `libvirt-domains` attach that socket as the domain's disk, when it set the reconnect delay. It now asks the domain for the ID of a thread first.
+A QEMU that has been taken over can still hide from the hooks, or pose as another VM and so keep that from starting. It reaches no further volume by that.
+
 A node that has been taken over can still read and change all disks and the guests' memory, and start or stop the defined VMs.
 
 ## Tried

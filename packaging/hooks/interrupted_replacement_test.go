@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// virshWrapper runs a shell command before the QMP command with a given number, counted from 1.
+// virshWrapper runs a shell command before the blockdev command with a given number, counted from 1.
 const virshWrapper = `#!/bin/bash
-if [[ $1 == qemu-monitor-command ]]; then
+if [[ $1 == qemu-monitor-command && $* == *blockdev-* ]]; then
 	echo >>qmp-commands
 	if (($(wc -l <qmp-commands) == %d)); then %s; fi
 fi

@@ -2,6 +2,7 @@ package hooks_test
 
 import (
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -52,4 +53,36 @@ func TestLibvirtHookListsTheVolumesOfEachUser(t *testing.T) {
 	require.Equal(t, access.Policy{61236: {"vm01+1f2e3d4c", "vm00"}, 1: {"vm01+1f2e3d4c"}}, h.checkUsers())
 	h.run("rm", "named.xml", "mail.xml")
 	require.Equal(t, access.Policy{61236: {"vm00"}, 1: {}}, h.checkUsers())
+}
+
+// startImpostor returns the ID of a process whose command line ends with arguments, as any VM's user could start it.
+func (h host) startImpostor(arguments ...string) string {
+	impostor := h.newCommand(append([]string{"sh", "-c", "read line", "impostor"}, arguments...)...)
+	input, err := impostor.StdinPipe()
+	require.NoError(h.t, err)
+	require.NoError(h.t, impostor.Start())
+	h.t.Cleanup(func() { _, _ = input.Close(), impostor.Wait() })
+	return strconv.Itoa(impostor.Process.Pid)
+}
+
+func TestVMNameCannotDirectASignalToAnotherProcess(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	bystanderPID := h.startImpostor()
+	h.startImpostor("-pidfile", h.directory+"/vms/web\n"+bystanderPID+" mail.pid")
+	h.runHook("demote")
+	require.True(t, isRunning(bystanderPID))
+}
+
+func TestForgedCommandLineChangesNoDisk(t *testing.T) {
+	h, _ := newLibvirtHost(t)
+	h.createDomain("web", h.formatNBDDisk())
+	h.run("sh", "-c", `qemu-nbd --fork --persistent --shared 0 --pid-file "$0/other.pid" -f raw -k "$0/other.sock" null-co:// >/dev/null 2>&1`, h.directory)
+	h.killAtCleanup(h.run("cat", "other.pid"))
+	arguments := strings.Split(h.run("sh", "-c", `tr '\0' '\n' </proc/$0/cmdline`, h.getDomainPID("web")), "\n")
+	for index := range arguments {
+		arguments[index] = strings.ReplaceAll(arguments[index], `/nbd.sock"},"export":"vm01"`, `/other.sock"}`)
+	}
+	require.Contains(t, strings.Join(arguments, " "), "other.sock")
+	h.run("TWINDISK_EVENT=check", "TWINDISK_NBD_DISKS="+h.startImpostor(arguments...)+"-vm01@1", "bash", "hook", ".", "qemu:///session")
+	require.NotContains(t, h.listBlockNodes(), "other.sock")
 }
