@@ -41,5 +41,6 @@ func checkNodeFiles(settings *config.Node) error {
 	if err != nil {
 		err = fmt.Errorf("witness.tls: %w", err)
 	}
-	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings))
+	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings),
+		node.CheckRunningVMs(settings))
 }
