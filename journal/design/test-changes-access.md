@@ -7,3 +7,5 @@
 | `TestHooksMaySignalQEMU` | Replaced by `TestOnlyTheHookServiceIsPrivileged` | The hooks run as root in their own unit, and the node has no capability |
 | `TestHooksMayRunPrivilegedHelpers` | Checks `twindisk-hooks.service` | The VMs now start there |
 | `TestVMsStopBeforeLibvirtAndTheNode` | Has two more orders | The hook service must outlast the VMs' shutdown |
+| `FuzzRequest` | Requires the exact used length, not an upper bound | [S201](../bugs/S201-writeback-byte-disconnects-disk.md) |
+| The wrapper of `TestUnplugDuringNodeReplacementLeavesNoNode` and its neighbors | Counts only `blockdev` commands | The hook now asks for a thread ID first. The same six commands are interrupted |

@@ -38,6 +38,8 @@ type Options struct {
 	Script string
 	// QueueCount defaults to 2, the number of virtual CPUs.
 	QueueCount int
+	// QueueSize defaults to 128, as in QEMU.
+	QueueSize int
 	// AllowReboot makes a reset restart the guest, instead of ending QEMU.
 	AllowReboot bool
 	// IsMigratable must be set for a guest that is saved.
@@ -67,7 +69,8 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 		// CPU maps or unmaps a PCI BAR. So the second CPU stays offline until initScript has loaded the drivers.
 		"-append", "maxcpus=1 console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
 		"-chardev", "socket,id=disk," + getReconnectOption(t, executable) + ",path=" + escapeOption(options.Socket),
-		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d", cmp.Or(options.QueueCount, 2)),
+		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d,queue-size=%d",
+			cmp.Or(options.QueueCount, 2), cmp.Or(options.QueueSize, 128)),
 	}
 	if options.SavePath != "" {
 		arguments = append(arguments, "-incoming", "exec:cat '"+options.SavePath+"'")

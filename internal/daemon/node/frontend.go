@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -184,7 +182,7 @@ func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, erro
 	case f.exports.PromotionTerm == 0 || f.isSuspended:
 		return nil, fmt.Errorf("node %s is not serving", f.config.Node)
 	case f.servers[name] == nil:
-		return nil, fmt.Errorf("volume %.60q does not exist", name)
+		return nil, nbd.UnknownExportError(fmt.Sprintf("volume %.60q does not exist", name))
 	case !isImporter && f.isImportingLocked(name):
 		return nil, fmt.Errorf("the import of volume %s is unfinished", name)
 	case isImporter && !f.isImportingLocked(name):
@@ -223,58 +221,6 @@ func (f *frontend) RemoveExport(name string) error {
 // loadRegistry returns the attachments of a volume without a server, such as an offline one, whose VM outlasts a daemon restart.
 func (f *frontend) loadRegistry(name string) *attachment.Registry {
 	return attachment.Load(attachment.Options{Name: name, Volatile: f.volatile, Logger: f.logger.With("volume", name)})
-}
-
-// ListNames implements nbd.Exports.
-func (f *frontend) ListNames(userID int) []string {
-	f.mutex.Lock()
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.servers)), f.isImportingLocked)
-	f.mutex.Unlock()
-	for _, listed := range f.snapshots.List() {
-		if listed.State == admin.SnapshotReady {
-			names = append(names, listed.GetExportName())
-		}
-	}
-	names, _ = f.filterAllowedExports(userID, false, names) // Open reports the error.
-	return names
-}
-
-// Open implements nbd.Exports.
-func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
-	client := attachment.IdentifyNBDClient(request.PID, request.HasAllocationContext)
-	request.Name, client.Token = attachment.CutToken(request.Name)
-	volumeName, snapshotName, isSnapshot := strings.Cut(request.Name, admin.SnapshotSeparator)
-	volumeName, isImporter := strings.CutSuffix(volumeName, admin.ImportExportSuffix)
-	name, isQualified := attachment.ParseName(volumeName)
-	client.UsesQualifiedName, client.IsRestored = isQualified, request.IsRestored
-	if request.HasAllocationContext && !isImporter {
-		client.AssumeHypervisor()
-	}
-	if err := f.checkAccess(request.UserID, client.IsHypervisor, request.Name); err != nil {
-		return nbd.Export{}, err
-	}
-	server, err := f.findServer(name, isImporter && !client.IsVM())
-	if err != nil {
-		return nbd.Export{}, err
-	}
-	if isQualified && volumeName != server.registry.GetQualifiedName() {
-		return nbd.Export{}, fmt.Errorf("volume %.70q does not exist: another volume now has its name", volumeName)
-	}
-	if isSnapshot {
-		return f.openSnapshot(name, snapshotName, client, request.IsQuery)
-	}
-	opened, err := server.openNBD(client, request.IsQuery)
-	if err == nil && client.IsHypervisor && opened.IsWritable() {
-		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(server)
-	}
-	if err == nil && client.IsHypervisor && client.IsLibvirtDomain {
-		f.hooks.NotifyNBDAttachment()
-	}
-	return opened, err
-}
-
-func formatNBDStorePrefix(server *volumeServer) string {
-	return server.registry.GetQualifiedName() + "/nbd/"
 }
 
 // StopGuests implements pair.Frontend.

@@ -27,7 +27,7 @@ func (s *service) DeleteSnapshots(_ context.Context, spec admin.SnapshotSpec) ([
 func (f *frontend) openSnapshot(volumeName, name string, client attachment.Client, isQuery bool) (nbd.Export, error) {
 	opened, err := f.snapshots.Open(volumeName, name)
 	if err != nil {
-		return nbd.Export{}, err
+		return nbd.Export{}, nbd.UnknownExportError(err.Error())
 	}
 	exportName := volumeName + admin.SnapshotSeparator + name
 	if !isQuery {

@@ -54,10 +54,24 @@ func (s exportScope) listNames(userID int) []string {
 	return s.all.ListNames(userID)
 }
 
-func (s exportScope) open(request OpenRequest) (Export, error) {
+func (s exportScope) resolveRequest(request *OpenRequest) error {
 	request.Name = s.resolveName(request.Name)
 	if s.onlyName != "" && request.Name != s.onlyName {
-		return Export{}, fmt.Errorf("this socket offers only the export %s", s.onlyName)
+		return UnknownExportError("this socket offers only the export " + s.onlyName)
+	}
+	return nil
+}
+
+func (s exportScope) lookUp(request OpenRequest) error {
+	if err := s.resolveRequest(&request); err != nil {
+		return err
+	}
+	return s.all.LookUp(request)
+}
+
+func (s exportScope) open(request OpenRequest) (Export, error) {
+	if err := s.resolveRequest(&request); err != nil {
+		return Export{}, err
 	}
 	return s.all.Open(request)
 }

@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -23,16 +24,23 @@ type session struct {
 	structured, hasAllocationContext bool
 }
 
+// clientExports is Exports, as one client sees it.
+type clientExports struct {
+	listNames func() []string
+	lookUp    func(request OpenRequest) error
+	open      func(request OpenRequest) (Export, error)
+}
+
 // negotiation is the server side of the fixed newstyle handshake. It never reads
 // ahead, so requests that follow the last option stay in the socket.
 type negotiation struct {
 	session
-	conn       io.ReadWriter
-	listNames  func() []string
-	openExport func(request OpenRequest) (Export, error)
-	noZeroes   bool
-	// contextExportName is the export for which the allocation context was selected.
-	contextExportName string
+	conn     io.ReadWriter
+	exports  clientExports
+	noZeroes bool
+	// contextExportName is the export for which the client has requested the allocation context, or nil. The
+	// request may have been refused, in which case session.hasAllocationContext is false.
+	contextExportName *string
 	// selected is true once session.export is open.
 	selected bool
 
@@ -42,8 +50,8 @@ type negotiation struct {
 
 // negotiate returns a session whose export the caller must release. It returns io.EOF
 // if the client leaves without choosing an export.
-func negotiate(conn io.ReadWriter, listNames func() []string, openExport func(request OpenRequest) (Export, error)) (session, error) {
-	n := negotiation{conn: conn, listNames: listNames, openExport: openExport}
+func negotiate(conn io.ReadWriter, exports clientExports) (session, error) {
+	n := negotiation{conn: conn, exports: exports}
 	err := n.greet()
 	for err == nil && !n.selected {
 		err = n.receiveOption()
@@ -88,6 +96,14 @@ func (n *negotiation) reply(replyType uint32, values ...any) {
 
 func (n *negotiation) refuse(replyType uint32, message string) {
 	n.reply(replyType, strings.ToValidUTF8(message[:min(len(message), maxStringLength)], ""))
+}
+
+func (n *negotiation) refuseExport(cause error) {
+	if errors.As(cause, new(UnknownExportError)) {
+		n.refuse(replyErrUnknown, cause.Error())
+	} else {
+		n.refuse(replyErrPolicy, cause.Error())
+	}
 }
 
 func (n *negotiation) greet() error {
@@ -147,7 +163,7 @@ func (n *negotiation) handleOption(data []byte) error {
 		n.reply(replyAck)
 		return io.EOF
 	case optionList:
-		for _, name := range n.listNames() {
+		for _, name := range n.exports.listNames() {
 			n.reply(replyServer, uint32(len(name)), name)
 		}
 		n.reply(replyAck)
@@ -166,23 +182,24 @@ func (n *negotiation) handleOption(data []byte) error {
 
 func (e Export) getFlags() uint16 {
 	if !e.IsWritable() && !e.OmitsReadOnlyFlag {
-		return exportFlags | exportReadOnly
+		return readOnlyExportFlags
 	}
 	return exportFlags
 }
 
 func (n *negotiation) describeRequest(name string, isQuery bool) OpenRequest {
-	return OpenRequest{Name: name, IsQuery: isQuery, HasAllocationContext: n.hasAllocationContext && name == n.contextExportName}
+	hasRequested := n.contextExportName != nil && name == *n.contextExportName
+	return OpenRequest{Name: name, IsQuery: isQuery, HasAllocationContext: hasRequested}
 }
 
 func (n *negotiation) selectExport(name string, export Export) {
 	n.name, n.export, n.selected = name, export, true
-	n.hasAllocationContext = n.describeRequest(name, false).HasAllocationContext
+	n.hasAllocationContext = n.hasAllocationContext && n.describeRequest(name, false).HasAllocationContext
 }
 
 // handleExportName serves the one option that has no error reply.
 func (n *negotiation) handleExportName(name string) error {
-	export, err := n.openExport(n.describeRequest(name, false))
+	export, err := n.exports.open(n.describeRequest(name, false))
 	if err != nil {
 		return fmt.Errorf("open export %q: %w", name, err)
 	}
@@ -208,9 +225,9 @@ func (n *negotiation) handleInfo(input cryptobyte.String) {
 		n.refuse(replyErrInvalid, "the export name or the information requests have an invalid length")
 		return
 	}
-	export, err := n.openExport(n.describeRequest(name, n.option == optionInfo))
+	export, err := n.exports.open(n.describeRequest(name, n.option == optionInfo))
 	if err != nil {
-		n.refuse(replyErrUnknown, err.Error())
+		n.refuseExport(err)
 		return
 	}
 	n.reply(replyInfo, uint16(infoExport), export.Size, export.getFlags())
@@ -225,7 +242,7 @@ func (n *negotiation) handleInfo(input cryptobyte.String) {
 func (n *negotiation) handleMetaContext(input cryptobyte.String) {
 	listing := n.option == optionListMetaContext
 	if !listing {
-		n.hasAllocationContext = false // A failed selection also replaces the last one.
+		n.hasAllocationContext, n.contextExportName = false, nil // A failed selection also replaces the last one.
 		if !n.structured {
 			n.refuse(replyErrInvalid, "metadata contexts require structured replies")
 			return
@@ -244,10 +261,17 @@ func (n *negotiation) handleMetaContext(input cryptobyte.String) {
 		n.refuse(replyErrInvalid, "the export name or a query has an invalid length")
 		return
 	}
+	if matched && !listing {
+		n.contextExportName = &name
+	}
+	if err := n.exports.lookUp(n.describeRequest(name, true)); err != nil {
+		n.refuseExport(err)
+		return
+	}
 	if matched && listing {
 		n.reply(replyMetaContext, uint32(0), allocationContext)
 	} else if matched {
-		n.hasAllocationContext, n.contextExportName = true, name
+		n.hasAllocationContext = true
 		n.reply(replyMetaContext, uint32(allocationContextID), allocationContext)
 	}
 	n.reply(replyAck)

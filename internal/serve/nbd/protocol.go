@@ -26,6 +26,7 @@ const (
 	replyInfo         = 3
 	replyMetaContext  = 4
 	replyErrUnsup     = 1<<31 + 1
+	replyErrPolicy    = 1<<31 + 2
 	replyErrInvalid   = 1<<31 + 3
 	replyErrUnknown   = 1<<31 + 6
 	replyErrTooBig    = 1<<31 + 9
@@ -41,6 +42,7 @@ const (
 	exportSendTrim        = 1 << 5
 	exportSendWriteZeroes = 1 << 6
 	exportCanMultiConn    = 1 << 8
+	readOnlyExportFlags   = exportHasFlags | exportSendFlush | exportCanMultiConn | exportReadOnly
 	exportFlags           = exportHasFlags | exportSendFlush | exportSendFUA | exportSendTrim | exportSendWriteZeroes | exportCanMultiConn
 
 	allocationContext   = "base:allocation"

@@ -32,10 +32,17 @@ const (
 	socketMode         = 0o660
 )
 
+// UnknownExportError says that an export does not exist. Any other error of Exports reaches the client as a refusal by policy.
+type UnknownExportError string
+
+func (e UnknownExportError) Error() string { return string(e) }
+
 // Exports is the set of volumes that a Server offers. Any goroutine may call it.
 type Exports interface {
 	// ListNames returns the names of the exports that userID may see.
 	ListNames(userID int) []string
+	// LookUp fails if request names no export that the client may know of. It changes nothing, and does not wait.
+	LookUp(request OpenRequest) error
 	// Open returns the export that request names. The text of an error is sent to the client.
 	Open(request OpenRequest) (Export, error)
 }
@@ -51,7 +58,7 @@ type OpenRequest struct {
 	IsQuery bool
 	// IsRestored means that an earlier daemon has opened the export for this connection.
 	IsRestored bool
-	// HasAllocationContext means that the client has selected the metadata context base:allocation.
+	// HasAllocationContext means that the client has requested the metadata context base:allocation.
 	HasAllocationContext bool
 }
 
@@ -167,7 +174,11 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn, 
 	stopWatching := func() bool { return false }
 	defer func() { stopWatching() }()
 	listNames := func() []string { return exports.listNames(userID) }
-	session, err := negotiate(conn, listNames, func(request OpenRequest) (Export, error) {
+	lookUp := func(request OpenRequest) error {
+		request.PID, request.UserID = pid, userID
+		return exports.lookUp(request)
+	}
+	open := func(request OpenRequest) (Export, error) {
 		request.PID, request.UserID = pid, userID
 		export, err := exports.open(request)
 		if err != nil {
@@ -176,7 +187,8 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn, 
 			stopWatching = context.AfterFunc(export.Context, handle.disconnect)
 		}
 		return export, err
-	})
+	}
+	session, err := negotiate(conn, clientExports{listNames, lookUp, open})
 	if err != nil {
 		return fmt.Errorf("negotiation: %w", cmp.Or(refusal, err))
 	}

@@ -33,14 +33,28 @@ type fixture struct {
 	device     *blocktest.MemoryDevice
 	openCount  atomic.Int64
 	isReadOnly atomic.Bool
+	isMissing  atomic.Bool
+	// hasAllocationRequest describes the latest Open.
+	hasAllocationRequest atomic.Bool
 }
 
 func (f *fixture) ListNames(int) []string { return []string{"vm"} }
 
-func (f *fixture) Open(request OpenRequest) (Export, error) {
-	if request.Name != "vm" {
-		return Export{}, errors.New("this node is the secondary")
+func (f *fixture) LookUp(request OpenRequest) error {
+	switch {
+	case request.Name == "missing" || f.isMissing.Load():
+		return UnknownExportError("the volume does not exist")
+	case request.Name != "vm":
+		return errors.New("this node is the secondary")
 	}
+	return nil
+}
+
+func (f *fixture) Open(request OpenRequest) (Export, error) {
+	if err := f.LookUp(request); err != nil {
+		return Export{}, err
+	}
+	f.hasAllocationRequest.Store(request.HasAllocationContext)
 	if !request.IsQuery {
 		f.openCount.Add(1)
 	}

@@ -23,6 +23,7 @@ import (
 
 type singleExport struct{ export nbd.Export }
 
+func (singleExport) LookUp(nbd.OpenRequest) error               { return nil }
 func (singleExport) ListNames(int) []string                     { return nil }
 func (e singleExport) Open(nbd.OpenRequest) (nbd.Export, error) { return e.export, nil }
 

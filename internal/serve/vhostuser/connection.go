@@ -173,6 +173,10 @@ func (c *connection) applyMessage(m *message) error {
 	switch m.kind {
 	case messageSetOwner, messageSetVringErr: // A failed device disconnects instead of signaling.
 		return nil
+	case messageSetLogFD: // The front end reads the dirty log without a signal.
+		return nil
+	case messageSetConfig: // No field is writable, but QEMU passes on a guest's write to the writeback byte.
+		return nil
 	case messageResetOwner:
 		return c.stopAllQueues()
 	case messageSetFeatures:

@@ -19,6 +19,7 @@ func (c *connection) setFeatures(m *message) error {
 }
 
 func (c *connection) getConfig(m *message) error {
+	m.setReply() // An empty payload reports an error.
 	var header configHeader
 	if err := m.decode(&header); err != nil {
 		return err

@@ -63,7 +63,7 @@ func FuzzRequest(f *testing.F) {
 		readable = append(readable, make([]byte, max(0, requestHeaderSize-len(readable)))...)
 		writable := e.allocateWritable(int(outputLength) + 1)
 		e.submitChain(e.allocate(readable), writable)
-		require.LessOrEqual(t, e.awaitCompletion().Length, writable.Length)
+		require.Equal(t, writable.Length, e.awaitCompletion().Length)
 		require.LessOrEqual(t, e.getBytes(writable)[outputLength], byte(statusUnsupported))
 	})
 }

@@ -22,6 +22,7 @@ const (
 	messageResetOwner          messageType = 4
 	messageSetMemTable         messageType = 5
 	messageSetLogBase          messageType = 6
+	messageSetLogFD            messageType = 7
 	messageSetVringNum         messageType = 8
 	messageSetVringAddr        messageType = 9
 	messageSetVringBase        messageType = 10
@@ -35,6 +36,7 @@ const (
 	messageSetVringEnable      messageType = 18
 	messageSetBackendReqFD     messageType = 21
 	messageGetConfig           messageType = 24
+	messageSetConfig           messageType = 25
 	messageGetInflightFD       messageType = 31
 	messageSetInflightFD       messageType = 32
 	messageGetMaxMemSlots      messageType = 36

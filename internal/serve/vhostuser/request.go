@@ -3,6 +3,7 @@ package vhostuser
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
@@ -110,14 +111,12 @@ func (r *request) setRange(op block.Op, sector uint64, length, deviceSize int64)
 	r.op, r.offset, r.length, r.needsDevice = op, int64(sector)*block.SectorSize, length, length > 0
 }
 
-// storeStatus writes the status byte, and returns the length for the used ring.
+// storeStatus writes the status byte, and returns the length for the used ring. That reaches to
+// the status byte, as with QEMU's own device, also if the request has not filled the bytes before it.
 func (r *request) storeStatus() uint32 {
 	writable := &r.chain.Writable
 	writable.SliceFrom(writable.Len() - 1)[0] = r.status
-	if r.status != statusOK {
-		return 1
-	}
-	return uint32(r.replyLength) + 1
+	return uint32(min(writable.Len(), math.MaxUint32))
 }
 
 // getStoredLength bounds the data bytes that the request has stored in guest memory. A failed read may have stored some.

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"twindisk/internal/control/admin"
+	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/nbd"
+)
+
+// nbdTarget is the export that a client has named.
+type nbdTarget struct {
+	client attachment.Client
+	server *volumeServer
+	// volumeName is the plain name. snapshotName counts only if isSnapshot.
+	volumeName, snapshotName string
+	isSnapshot               bool
+}
+
+// ListNames implements nbd.Exports.
+func (f *frontend) ListNames(userID int) []string {
+	f.mutex.Lock()
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.servers)), f.isImportingLocked)
+	f.mutex.Unlock()
+	for _, listed := range f.snapshots.List() {
+		if listed.State == admin.SnapshotReady {
+			names = append(names, listed.GetExportName())
+		}
+	}
+	names, _ = f.filterAllowedExports(userID, false, names) // Open reports the error.
+	return names
+}
+
+// LookUp implements nbd.Exports.
+func (f *frontend) LookUp(request nbd.OpenRequest) error {
+	t, err := f.findNBDTarget(request)
+	if err == nil && t.isSnapshot {
+		_, err = f.openSnapshot(t.volumeName, t.snapshotName, t.client, true)
+	}
+	return err
+}
+
+func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err error) {
+	t.client = attachment.IdentifyNBDClient(request.PID, request.HasAllocationContext)
+	request.Name, t.client.Token = attachment.CutToken(request.Name)
+	var requestedName string
+	requestedName, t.snapshotName, t.isSnapshot = strings.Cut(request.Name, admin.SnapshotSeparator)
+	requestedName, isImporter := strings.CutSuffix(requestedName, admin.ImportExportSuffix)
+	t.volumeName, t.client.UsesQualifiedName = attachment.ParseName(requestedName)
+	t.client.IsRestored = request.IsRestored
+	if request.HasAllocationContext && !isImporter {
+		t.client.AssumeHypervisor()
+	}
+	if err := f.checkAccess(request.UserID, t.client.IsHypervisor, request.Name); err != nil {
+		return t, err
+	}
+	if t.server, err = f.findServer(t.volumeName, isImporter && !t.client.IsVM()); err != nil {
+		return t, err
+	}
+	if t.client.UsesQualifiedName && requestedName != t.server.registry.GetQualifiedName() {
+		return t, nbd.UnknownExportError(fmt.Sprintf("volume %.70q does not exist: another volume now has its name", requestedName))
+	}
+	return t, nil
+}
+
+// Open implements nbd.Exports.
+func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
+	t, err := f.findNBDTarget(request)
+	if err != nil {
+		return nbd.Export{}, err
+	}
+	if t.isSnapshot {
+		return f.openSnapshot(t.volumeName, t.snapshotName, t.client, request.IsQuery)
+	}
+	opened, err := t.server.openNBD(t.client, request.IsQuery)
+	if err == nil && t.client.IsHypervisor && opened.IsWritable() {
+		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(t.server)
+	}
+	if err == nil && t.client.IsHypervisor && t.client.IsLibvirtDomain {
+		f.hooks.NotifyNBDAttachment()
+	}
+	return opened, err
+}
+
+func formatNBDStorePrefix(server *volumeServer) string {
+	return server.registry.GetQualifiedName() + "/nbd/"
+}
