@@ -72,7 +72,7 @@ func newFleetCommand() *cobra.Command {
 		RunE:  withOperator(printFleetVolumes),
 	}, &cobra.Command{
 		Use:   "register PAIR...",
-		Short: "Create the etcd users of pairs ahead of their first start, or after `fleet remove`",
+		Short: "Undo `fleet remove`, or register pairs ahead of their first start",
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  withOperator(registerPairs),
 	}, &cobra.Command{
@@ -152,7 +152,7 @@ func printFleetVolumes(cmd *cobra.Command, operator *witness.Operator, patterns 
 func registerPairs(cmd *cobra.Command, operator *witness.Operator, pairs []string) error {
 	for _, pair := range pairs {
 		ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
-		err := operator.RegisterPair(ctx, pair)
+		err := warnIfIncomplete(cmd, operator.RegisterPair(ctx, pair))
 		cancel()
 		if err != nil {
 			return err
@@ -175,7 +175,7 @@ func removePair(cmd *cobra.Command, operator *witness.Operator, pair string, isF
 		}
 	}
 	wasKnown, err := operator.RemovePair(ctx, pair)
-	if err != nil {
+	if err := warnIfIncomplete(cmd, err); err != nil {
 		return err
 	}
 	if !wasKnown {
@@ -183,6 +183,15 @@ func removePair(cmd *cobra.Command, operator *witness.Operator, pair string, isF
 	}
 	return printResult(cmd, map[string]any{"pair": pair, "was_known": wasKnown},
 		"Pair %s is removed, and the witness refuses its certificates.", pair)
+}
+
+// warnIfIncomplete returns err unless it is a witness.IncompleteError.
+func warnIfIncomplete(cmd *cobra.Command, err error) error {
+	if _, isIncomplete := errors.AsType[witness.IncompleteError](err); !isIncomplete {
+		return err
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", err)
+	return nil
 }
 
 func confirmWitness(cmd *cobra.Command, operator *witness.Operator, _ []string) error {

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,23 +99,35 @@ func newInitRenewCommand(directory *provision.Fleet) *cobra.Command {
 
 func newInitRekeyCommand(directory *provision.Fleet) *cobra.Command {
 	return &cobra.Command{
-		Use:   "rekey PAIR a|b",
-		Short: "Revoke a node's key, and issue a new key and certificate",
-		Args:  cobra.ExactArgs(2),
+		Use:   "rekey PAIR a|b | MEMBER | operator | metrics",
+		Short: "Revoke a key, and issue a new key and certificate",
+		Long:  "Revoke the key of a node, a witness member such as witness1, the operator or Prometheus, and issue a new one.",
+		Args:  cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			var node block.NodeID
-			if err := node.UnmarshalText([]byte(arguments[1])); err != nil {
-				return err
-			}
-			paths, err := directory.RekeyNode(arguments[0], node)
+			paths, err := replaceKey(*directory, arguments)
 			if err != nil {
 				return err
 			}
+			lastStep := "No restart is needed."
+			if len(arguments) == 1 && len(directory.ListMembers()) > 1 && slices.Contains(directory.ListMembers(), arguments[0]) {
+				lastStep = "First copy each member's new witness.crt to it, and finally restart the members, one at a time."
+			}
 			return printResult(cmd, map[string][]string{"directories": paths},
-				"Copy node.key and node.crt from %s to that node, unless it is stolen. Then copy %s to the host of each of these directories:\n%s\n"+
-					"A host refuses the old key once it has that file. No restart is needed.", paths[0], pki.RevocationFileName, strings.Join(paths, "\n"))
+				"Copy the new key and certificate from %s to its host, unless that is stolen. Then copy %s to the host of each of these directories:\n%s\n"+
+					"A host refuses the old key once it has that file. %s", paths[0], pki.RevocationFileName, strings.Join(paths, "\n"), lastStep)
 		},
 	}
+}
+
+func replaceKey(directory provision.Fleet, arguments []string) (paths []string, err error) {
+	if len(arguments) == 1 {
+		return directory.Rekey(arguments[0])
+	}
+	var node block.NodeID
+	if err := node.UnmarshalText([]byte(arguments[1])); err != nil {
+		return nil, err
+	}
+	return directory.RekeyNode(arguments[0], node)
 }
 
 func printHostDirectories(cmd *cobra.Command, directories, hosts []string) error {

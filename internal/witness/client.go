@@ -64,6 +64,13 @@ func Dial(settings config.WitnessClient, pair string) (*Client, error) {
 // Close closes the connections, and fails the calls in progress.
 func (c *Client) Close() error { return c.pool.close() }
 
+// Reconnect fails the calls in progress. The next ones check each member's key again.
+func (c *Client) Reconnect() {
+	for _, target := range c.pool.members {
+		target.closeSocket()
+	}
+}
+
 // Read implements membership.Witness.
 func (c *Client) Read() (membership.Snapshot, error) {
 	stored, err := c.readSnapshot()

@@ -27,7 +27,7 @@ const (
 	registeredKey   = "registered"
 )
 
-// removedValue replaces the empty value of registeredKey until the pair is registered again.
+// removedValue is what earlier releases stored in registeredKey for a removed pair.
 const removedValue = "removed"
 
 // recordVersion is the version of a stored record, and valueVersion that of every other value.
@@ -79,7 +79,7 @@ func decodeVersion[T any](version int, key string, encoded []byte) (T, error) {
 	}
 	if err != nil {
 		var zero T
-		return zero, fmt.Errorf("witness key %q: %w", key, err)
+		return zero, fmt.Errorf("decode %q: %w", key, err)
 	}
 	return stored.Value, nil
 }

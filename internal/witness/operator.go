@@ -27,7 +27,8 @@ const UnknownMemberCode = codes.OutOfRange
 
 // Operator is a connection to the witness with credentials for the whole fleet.
 type Operator struct {
-	pool *memberPool
+	pool         *memberPool
+	removalsPath string
 }
 
 // PairEntry is what the witness holds about one pair.
@@ -40,8 +41,6 @@ type PairEntry struct {
 	Volumes [2][]ListedVolume
 	// Err describes the values that could not be decoded.
 	Err error
-
-	isRemoved bool
 }
 
 // DialOperator returns an Operator that connects at its first call.
@@ -50,7 +49,7 @@ func DialOperator(settings config.WitnessClient) (*Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Operator{pool: pool}, nil
+	return &Operator{pool: pool, removalsPath: GetRemovalsPath(settings.TLS)}, nil
 }
 
 // Close closes the connections.
@@ -58,13 +57,14 @@ func (o *Operator) Close() error { return o.pool.close() }
 
 // ListPairs returns every pair that is not removed, from one linearizable read.
 func (o *Operator) ListPairs(ctx context.Context) ([]PairEntry, error) {
-	response, err := o.pool.read(ctx, clientv3.OpGet(fleetPrefix, clientv3.WithPrefix()))
+	reads := []clientv3.Op{clientv3.OpGet(fleetPrefix, clientv3.WithPrefix()), clientv3.OpGet(RemovalPrefix, clientv3.WithPrefix())}
+	response, err := o.pool.read(ctx, clientv3.OpTxn(nil, reads, nil))
 	if err != nil {
 		return nil, err
 	}
 	var entries []PairEntry
 	// Keys are sorted, so those of one pair are adjacent.
-	for _, stored := range response.Get().Kvs {
+	for _, stored := range response.Txn().Responses[0].GetResponseRange().GetKvs() {
 		pair, key, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), fleetPrefix), "/")
 		if len(entries) == 0 || entries[len(entries)-1].Pair != pair {
 			entries = append(entries, PairEntry{Pair: pair})
@@ -72,15 +72,13 @@ func (o *Operator) ListPairs(ctx context.Context) ([]PairEntry, error) {
 		entry := &entries[len(entries)-1]
 		entry.Err = errors.Join(entry.Err, entry.decodeKey(key, stored.Value))
 	}
-	return slices.DeleteFunc(entries, func(entry PairEntry) bool { return entry.isRemoved }), nil
+	removals := DecodeRemovals(response.Txn().Responses[1].GetResponseRange().GetKvs())
+	return slices.DeleteFunc(entries, func(entry PairEntry) bool { return removals.IsRemoved(entry.Pair) }), nil
 }
 
 func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
-	switch key {
-	case recordKey:
+	if key == recordKey {
 		e.Record, err = decodeRecord(key, value)
-	case registeredKey:
-		e.isRemoved = string(value) == removedValue
 	}
 	for node := range e.Summaries {
 		if key == formatStatusKey(block.NodeID(node)) {
@@ -93,33 +91,30 @@ func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
 }
 
 // RegisterPair creates the user of pair ahead of its first request, or restores its access after RemovePair.
+// Like that, it may return an IncompleteError.
 func (o *Operator) RegisterPair(ctx context.Context, pair string) error {
 	target, err := o.selectMember(ctx)
 	if err != nil {
 		return err
 	}
-	return RegisterPair(ctx, target.kv, target.newAuthClient(), pair)
+	if err := RegisterPair(ctx, target.kv, target.newAuthClient(), pair); err != nil {
+		return err
+	}
+	return o.setRemoved(ctx, pair, false)
 }
 
-// RemovePair revokes the access of pair, and hides it from ListPairs. It keeps the record and the
+// RemovePair revokes the keys of pair, and hides it from ListPairs. It keeps the record and the
 // checkpoints, which still fence a stale node if RegisterPair undoes the removal. It is safe to
 // repeat, and also accepts a pair that the witness does not know.
 func (o *Operator) RemovePair(ctx context.Context, pair string) (wasKnown bool, err error) {
 	if err := pki.ValidatePairName(pair); err != nil {
 		return false, err
 	}
-	target, err := o.selectMember(ctx)
+	response, err := o.pool.read(ctx, clientv3.OpGet(formatPairPrefix(pair)+registeredKey))
 	if err != nil {
 		return false, err
 	}
-	if err := revokePair(ctx, target.newAuthClient(), pair); err != nil {
-		return false, fmt.Errorf("revoke the access of pair %q: %w", pair, err)
-	}
-	response, err := target.execute(ctx, clientv3.OpPut(formatPairPrefix(pair)+registeredKey, removedValue, clientv3.WithPrevKV()))
-	if err != nil {
-		return false, fmt.Errorf("mark pair %q as removed (repeat this command to finish the removal): %w", pair, err)
-	}
-	return response.Put().PrevKv != nil, nil
+	return len(response.Get().Kvs) > 0, o.setRemoved(ctx, pair, true)
 }
 
 // CheckSilence fails if a node of pair publishes its status within period, or if the witness is full or unavailable meanwhile.

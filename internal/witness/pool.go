@@ -50,6 +50,12 @@ func (m *member) dialSocket(ctx context.Context, _ string) (net.Conn, error) {
 	return socket, err
 }
 
+func (m *member) closeSocket() {
+	if socket := m.socket.Load(); socket != nil {
+		_ = (*socket).Close() // Its calls fail.
+	}
+}
+
 // memberPool sends requests to the member that last answered a linearizable read.
 // etcd's own client rotates over all members, so that a paused or partitioned one
 // keeps failing a third of the calls (journal/design/witness.md).
@@ -183,7 +189,7 @@ func (m *member) wrapError(err error) error {
 		return nil
 	}
 	if status.Code(err) == codes.Unauthenticated {
-		_ = (*m.socket.Load()).Close() // It has no data to lose.
+		m.closeSocket()
 	}
 	return memberError{m.address, err}
 }

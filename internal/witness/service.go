@@ -41,6 +41,9 @@ type Method[Request, Response any] string
 // PublishPositionMethod is for a pair's nodes.
 const PublishPositionMethod Method[PositionRequest, PositionResponse] = "PublishPosition"
 
+// SyncMemberMethod is for the operator. The member adds the request to its removals, and stores them.
+const SyncMemberMethod Method[Removals, MemberReport] = "SyncMember"
+
 // GetFullName returns the name that gRPC's interceptors see.
 func (m Method[Request, Response]) GetFullName() string { return "/" + ServiceName + "/" + string(m) }
 

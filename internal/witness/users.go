@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -43,21 +44,20 @@ func GrantIncarnationRead(ctx context.Context, auth clientv3.Auth, role string) 
 	return err
 }
 
-// revokePair leaves the user of pair with a role that permits none of its keys. Deleting them would
-// revoke nothing: a witness member registers any pair whose user lacks its role.
-func revokePair(ctx context.Context, auth clientv3.Auth, pair string) error {
-	name, prefix := pki.FormatPairCommonName(pair), formatPairPrefix(pair)
-	if err := AddUserAndRole(ctx, auth, name); err != nil {
-		return err
+// ListEarlierRemovals returns the removals of earlier releases, which are only in the database.
+func ListEarlierRemovals(ctx context.Context, kv clientv3.KV) (Removals, error) {
+	response, err := kv.Get(ctx, fleetPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
 	}
-	if _, err := auth.UserGrantRole(ctx, name, name); err != nil {
-		return err
+	removals := Removals{}
+	for _, entry := range response.Kvs {
+		pair, key, _ := strings.Cut(strings.TrimPrefix(string(entry.Key), fleetPrefix), "/")
+		if key == registeredKey && string(entry.Value) == removedValue {
+			removals[pair] = 1
+		}
 	}
-	_, err := auth.RoleRevokePermission(ctx, name, prefix, clientv3.GetPrefixRangeEnd(prefix))
-	if errors.Is(err, rpctypes.ErrPermissionNotGranted) {
-		return nil
-	}
-	return err
+	return removals, nil
 }
 
 // AddUserAndRole creates a user without a password and a role, both called name, unless they exist.

@@ -28,3 +28,7 @@ The first part would end if each flush of a sole node waited for the witness. Th
 - The fourth part holds only if the secondary has read no state from after T. Otherwise the [revision](L64-restored-external-etcd.md) exposes it, for any witness.
 - The argument does not cover a restore that overwrites the files in place, as `cp` does in an existing directory. The inodes stay, but the change times expose it. That was not built:
   a `chown`, a relabeling or a failed write of the superblock before a reboot also changes them, and would stop a pair with intact data.
+
+**0.5.0 closes the second and the third part:** [a degraded pair's lost record](../design/witness-rules.md#a-lost-record) needs an unexpired lease or `confirm-pair`. The script with the emptied witness then exits with 0.
+Tests: `TestLostDegradedRecordWaitsForAnOperatorOnceTheLeaseHasExpired` and `TestDegradedPairWaitsForConfirmationAtEmptiedWitness`.
+The fourth part has become wider: the comparison of revisions went with the external clusters, so a memory snapshot is exposed only to a node that has read a later *record*.

@@ -31,3 +31,7 @@ The group was also suspected of reaching `volume delete`, as the manual said. Th
 - The keys of the CA, the operator and the witness's members cannot be revoked.
 - An external etcd ignores `revoked-keys`, and nothing checks its authorization.
 - The campaign's relay has no authentication.
+
+**Closed at the witness in 0.5.0.** [Removals are kept outside the database, and every key but the CA's can be revoked](../design/revocation.md). External etcd clusters are refused.
+Tests: `TestEmptiedWitnessRefusesRemovedPair`, `TestRemovalOutlastsEveryCopyButOne`, `TestRevokedOperatorKeyIsRefusedOnEveryPort`, `TestRevokedMemberIsCutOffUntilItHasItsNewKey` and `TestNodesReplaceTheWitnessKeyWithoutARestart`.
+The campaign's relay, which is a test program and not in the package, still has no authentication.

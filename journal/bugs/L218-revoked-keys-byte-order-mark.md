@@ -11,3 +11,7 @@
 **What remains.** A running witness member only logs an invalid list, and does not start with one. A list that is cut at the end of a line looks like an earlier list.
 
 **Tests.** `TestFilesMayHaveByteOrderMarkAndCRLF`, `TestRevokeKeyRefusesInvalidList`, `TestTruncatedRevocationListIsAProblem` and `TestQEMUDefinitionMayHaveByteOrderMark`.
+
+**Closed in 0.5.0.** The list's first line counts its keys, and `fleet status` names a member whose list is invalid, or shorter than another member's.
+A count in the last line was rejected: a list that has lost it looks like one of an earlier release.
+Tests: `TestEveryTruncationThatLosesAKeyIsAnError` and `TestMemberReportsListsThatItCannotUse`.

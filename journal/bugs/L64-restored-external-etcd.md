@@ -23,3 +23,6 @@ The state changes about every 5 s, so this takes a backup from the last seconds 
 **Tests.** `TestRestoreOfExternalEtcdStartsNewIncarnation` and `TestRestoreOfExternalEtcdIsDetectedWithoutLostWrite`.
 
 **Expected failure.** `L64-restore-unseen-by-excluded-node.py` restores a real etcd to just after b lost its link, and b serves old data. After `renew-incarnation` it does not.
+
+**Closed in 0.5.0.** The remainder cannot be detected on plain etcd, so [external clusters are refused](../design/witness-rules.md#external-etcd), and `restore.go` with its two tests is gone.
+Tests: `TestExternalEtcdIsRefused`, and for the upgrade `TestReplacementOfExternalEtcd`. The same history on the built-in witness is `TestWitnessIsRestoredToBeforeAnExclusion`.

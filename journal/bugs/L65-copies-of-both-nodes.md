@@ -23,3 +23,7 @@ It would leave copies in a cloned network, and help only while the originals hav
 **Tests.** `internal/membership/moved_pair_test.go`. The change only refuses connections, which the membership model already does at will, so that is unchanged.
 
 **Expected failure.** `L65-copies-of-both-nodes.py` copies both nodes after a clean stop, and an original and a copy then accept writes alternately. A copy of one node does not serve. Copies with the same `peer_address` were not tried.
+
+**Closed in 0.5.0,** except for a stated assumption. The record holds both servers' hardware IDs and addresses, and [a pair in which both have changed waits for `confirm-pair`](../design/witness-rules.md#copies-of-both-nodes), also after a clean stop. The script above then exits with 0.
+Tests: `TestCopiesOfBothNodesWaitForAnOperator` and `TestPairOnOtherServersWaitsForConfirmation`.
+Copies of which one has its original's hardware ID and address leave the same state everywhere as a power loss of both servers, of which the other was replaced. That must recover by itself.

@@ -20,3 +20,6 @@ since a backup of a data directory can contain the run directory.
 **Test.** `TestOnlyMemberKeepsIncarnationUnlessItMayHaveLostState`.
 
 **Expected failure.** `S39-sole-node-after-witness-reboot.py` reboots the only member, and the sole node does not serve within 30 s. After a mere restart it does. Three members were not tried.
+
+**0.5.0.** The two histories stay equal, so this is a stated wait, which [`fleet confirm-witness`](../design/witness-rules.md#confirming-a-restarted-witness) ends for all pairs, with any number of members and without a promotion.
+Tests: `TestSoleNodeServesOnceRebootedWitnessIsConfirmed` and `TestRebootedSoleNodeServesOnceRestartedWitnessIsConfirmed`.

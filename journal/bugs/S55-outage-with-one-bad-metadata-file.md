@@ -26,3 +26,6 @@ With records that are committed before each write, `missing-log`, `stale-log` an
 
 **The finder's script** passes unless the witness also loses its run directory, since a single member now keeps its incarnation across a restart. With that change and this fix, `catalog` passed and `empty` failed.
 `missing-log` and `stale-log` passed too, in one run each, but they depend on a window of 10 ms.
+
+**0.5.0.** Each second history needs a restored witness, so this is a stated wait, which [`fleet confirm-witness`](../design/witness-rules.md#confirming-a-restarted-witness) ends for all pairs.
+Test: `TestPairWithEmptyDiskServesOnceRebootedWitnessIsConfirmed`.

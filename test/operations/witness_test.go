@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,8 +23,8 @@ import (
 )
 
 // runFleetCommand returns the standard output and error of `twindisk fleet`, and its exit code.
-func runFleetCommand(p *pairtest.Pair, name string) (output string, exitCode int) {
-	command := exec.Command(p.Executable, "fleet", name, "--config", provision.Fleet(p.Directory).OperatorConfigPath())
+func runFleetCommand(p *pairtest.Pair, arguments ...string) (output string, exitCode int) {
+	command := exec.Command(p.Executable, append([]string{"fleet", "--config", provision.Fleet(p.Directory).OperatorConfigPath()}, arguments...)...)
 	text, _ := command.CombinedOutput() // The exit code holds the result.
 	return string(text), command.ProcessState.ExitCode()
 }
@@ -106,4 +107,58 @@ func TestRekeyedNodeKeepsServingAndOldKeyIsRefused(t *testing.T) {
 	require.NoError(t, disk.Write(t.Context(), 0, data), "the guest's connection has ended")
 	p.MakePrimary(pairtest.B) // A switchover needs node a to reach the witness.
 	p.RequireContent(pairtest.B, "vm00", 0, data)
+}
+
+func TestNodesReplaceTheWitnessKeyWithoutARestart(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, 1<<20)
+	directory := p.ListWitnessDirectories()[0]
+	readCredentials := func() map[string]string {
+		files := pki.NewFiles(directory, "witness")
+		return map[string]string{files.Certificate: pairtest.ReadText(files.Certificate), files.Key: pairtest.ReadText(files.Key)}
+	}
+	writeCredentials := func(contents map[string]string) {
+		for path, content := range contents {
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		}
+	}
+	oldCredentials := readCredentials()
+	output, err := exec.Command(p.Executable, "init", "rekey", "witness", "--dir", p.Directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	newCredentials := readCredentials()
+
+	// The member keeps its old key, as a stolen one would. A further revocation then ends every connection.
+	writeCredentials(oldCredentials)
+	output, err = exec.Command(p.Executable, "init", "rekey", "metrics", "--dir", p.Directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, node := range pairtest.Nodes {
+		p.WaitUntil("the node refuses the member", func() bool {
+			status := p.GetStatus(node)
+			return !status.WitnessReachable && strings.Contains(strings.Join(status.Problems, "\n"), pki.ErrRevoked.Error())
+		})
+	}
+	writeCredentials(newCredentials)
+	p.MakePrimary(pairtest.B)
+}
+
+func TestEmptiedWitnessRefusesRemovedPair(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, 1<<20)
+	p.StopInSync()
+	output, exitCode := runFleetCommand(p, "remove", "pair0", "--force")
+	require.Zero(t, exitCode, output)
+	require.NotContains(t, output, "Warning")
+	p.StopWitness(syscall.SIGKILL)
+	require.NoError(t, os.RemoveAll(filepath.Join(p.ListWitnessDirectories()[0], "etcd")))
+	p.StartWitness()
+	p.StartNodes(pairtest.Nodes...)
+	p.WaitUntil("the witness refuses node a", func() bool {
+		return strings.Contains(strings.Join(p.GetStatus(pairtest.A).Problems, "\n"), "the pair is removed")
+	})
+	output, _ = runFleetCommand(p, "status")
+	require.Contains(t, output, "0 of 0 pairs")
+
+	output, exitCode = runFleetCommand(p, "register", "pair0")
+	require.Zero(t, exitCode, output)
+	p.MakePrimary(pairtest.B)
 }

@@ -2,13 +2,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"twindisk/internal/control/membership"
@@ -62,6 +66,10 @@ func (l degradedLoad) measure(ctx context.Context, fleet provision.Fleet, inSync
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.duration)
 	defer cancel()
+	startCPU, err := sumMemberCPU(fleet)
+	if err != nil {
+		return err
+	}
 	var publications, renewals, failovers latencyLog
 	var group errgroup.Group
 	for _, pair := range inSync {
@@ -77,14 +85,33 @@ func (l degradedLoad) measure(ctx context.Context, fleet provision.Fleet, inSync
 		})
 	}
 	err = group.Wait()
+	endCPU, cpuErr := sumMemberCPU(fleet)
 	printLatencies("publications", publications.latencies)
 	printLatencies("renewals", renewals.latencies)
 	printLatencies("failovers", failovers.latencies)
 	directory := filepath.Dir(fleet.WitnessConfigPath(fleet.ListMembers()[0]))
 	if database, err := os.Stat(filepath.Join(directory, "etcd", "member", "snap", "db")); err == nil {
-		fmt.Printf("database: %d MiB\n", database.Size()>>20)
+		fmt.Printf("members: %.2f cores in all, database %d MiB\n", (endCPU-startCPU)/l.duration.Seconds(), database.Size()>>20)
 	}
-	return err
+	return errors.Join(err, cpuErr)
+}
+
+// sumMemberCPU returns the CPU time of all members, in seconds.
+func sumMemberCPU(fleet provision.Fleet) (seconds float64, err error) {
+	for _, member := range fleet.ListMembers() {
+		text, readErr := os.ReadFile(filepath.Join(filepath.Dir(fleet.WitnessConfigPath(member)), "witness.pid"))
+		processID, parseErr := strconv.Atoi(strings.TrimSpace(string(text)))
+		process, openErr := procfs.NewProc(processID)
+		if err := errors.Join(readErr, parseErr, openErr); err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		seconds += stat.CPUTime()
+	}
+	return seconds, nil
 }
 
 // publishPositions fails unless the witness holds the last position at the end.

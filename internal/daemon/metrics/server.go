@@ -74,6 +74,7 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
+	server.SetKeepAlivesEnabled(tlsConfig == nil) // Only a handshake checks the list of revoked keys.
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("the metrics endpoint failed", "error", err)

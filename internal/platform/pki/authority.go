@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -114,7 +115,8 @@ func (a *Authority) Renew(files Files, validity time.Duration, requiredHosts ...
 		identity.Hosts = append(identity.Hosts, address.String())
 	}
 	if CheckHosts(files, requiredHosts) != nil {
-		identity.Hosts = requiredHosts
+		generationNames := slices.DeleteFunc(identity.Hosts, func(name string) bool { return !isGenerationName(name) })
+		identity.Hosts = slices.Concat(requiredHosts, generationNames)
 	}
 	return a.Issue(files, identity, validity)
 }

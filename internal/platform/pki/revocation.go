@@ -1,7 +1,7 @@
 package pki
 
 import (
-	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,10 @@ import (
 // RevocationFileName is the file beside a CA certificate that lists revoked keys. Each line starts with the
 // SHA-256 hash of a public key. It lists keys and not certificates, because each renewal adds a certificate for the same key.
 const RevocationFileName = "revoked-keys"
+
+// revocationHeader is the first line of such a file, and exposes one that is cut at the end of a line. Files of earlier
+// releases lack it.
+const revocationHeader = "# %d revoked keys\n"
 
 // ErrRevoked refuses a certificate whose key is revoked.
 var ErrRevoked = errors.New("the certificate's key is revoked")
@@ -36,6 +41,8 @@ type RevocationList struct {
 	path     string
 	hashes   sync.Map
 	keyCount atomic.Int64
+	// watchers maps the *context.CancelFunc of each WatchCertificate to its keyHash.
+	watchers sync.Map
 }
 
 // LoadRevocationList reads the list beside files.CA. A missing file lists no key.
@@ -46,22 +53,65 @@ func LoadRevocationList(files Files) (*RevocationList, error) {
 
 // Reload adds the keys that the file lists now. An invalid line does not hide the others.
 func (l *RevocationList) Reload() error {
-	text, err := readFile(l.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	lines, err := readRevocations(l.path)
+	for _, line := range lines {
+		if _, isKnown := l.hashes.LoadOrStore(line.hash, true); !isKnown {
+			l.keyCount.Add(1)
+			l.watchers.Range(func(cancel, hash any) bool {
+				if hash == line.hash {
+					(*cancel.(*context.CancelFunc))()
+				}
+				return true
+			})
+		}
 	}
-	for index, line := range strings.Split(string(text), "\n") {
+	return err
+}
+
+// revocation is a line of the file, without its end.
+type revocation struct {
+	hash keyHash
+	text string
+}
+
+// readRevocations returns the valid lines also with an error. A missing file has none.
+func readRevocations(path string) (lines []revocation, err error) {
+	content, err := readFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	expectedCount := 1 // A file without a header has at least one key.
+	for index, line := range strings.Split(string(content), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
 			continue
 		}
+		if _, headerErr := fmt.Sscanf(line, revocationHeader, &expectedCount); headerErr == nil {
+			continue
+		}
 		if hash, decodeErr := hex.DecodeString(fields[0]); decodeErr != nil || len(hash) != sha256.Size {
-			err = fmt.Errorf("line %d of %s must start with %d hexadecimal digits", index+1, l.path, 2*sha256.Size)
-		} else if _, isKnown := l.hashes.LoadOrStore(keyHash(hash), true); !isKnown {
-			l.keyCount.Add(1)
+			err = fmt.Errorf("line %d of %s must start with %d hexadecimal digits", index+1, path, 2*sha256.Size)
+		} else {
+			lines = append(lines, revocation{keyHash(hash), strings.TrimSpace(line)})
 		}
 	}
-	return err
+	if err == nil && len(lines) < expectedCount {
+		err = fmt.Errorf("%s is truncated: it lists %d keys, expected at least %d", path, len(lines), expectedCount)
+	}
+	return lines, err
+}
+
+// WatchCertificate returns a context that ends once the key of certificate is listed. The caller must call stop.
+func (l *RevocationList) WatchCertificate(parent context.Context, certificate *x509.Certificate) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(parent)
+	l.watchers.Store(&cancel, hashKey(certificate))
+	if l.CheckCertificate(certificate) != nil {
+		cancel()
+	}
+	return ctx, func() {
+		l.watchers.Delete(&cancel)
+		cancel()
+	}
 }
 
 // CountKeys returns the number of revoked keys, which never falls.
@@ -87,21 +137,18 @@ func RevokeKey(listPath string, files Files, description string) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := (&RevocationList{path: listPath}).Reload(); err != nil {
+	lines, err := readRevocations(listPath)
+	if err != nil {
 		return nil, err
 	}
-	list, err := readFile(listPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	hash := hashKey(certificate)
+	if !slices.ContainsFunc(lines, func(line revocation) bool { return line.hash == hash }) {
+		lines = append(lines, revocation{hash, fmt.Sprintf("%x %s", hash, description)})
 	}
-	hash := fmt.Appendf(nil, "%x", hashKey(certificate))
-	if bytes.Contains(list, hash) {
-		return list, nil
+	list := fmt.Appendf(nil, revocationHeader, len(lines))
+	for _, line := range lines {
+		list = fmt.Appendln(list, line.text)
 	}
-	if len(list) > 0 && !bytes.HasSuffix(list, []byte("\n")) {
-		list = append(list, '\n')
-	}
-	list = fmt.Appendf(list, "%s %s\n", hash, description)
 	return list, WriteRevocationList(listPath, list)
 }
 

@@ -85,6 +85,15 @@ func NewMetricsServerConfig(files Files) (*tls.Config, error) {
 	}), nil
 }
 
+// NewFleetServerConfig returns a server configuration that accepts every certificate of the fleet.
+func NewFleetServerConfig(files Files) (*tls.Config, error) {
+	source, err := loadCredentials(files)
+	if err != nil {
+		return nil, err
+	}
+	return source.newServerConfig(func(*x509.Certificate) error { return nil }), nil
+}
+
 // NewClientConfig returns a client configuration that verifies servers by host name.
 func NewClientConfig(files Files) (*tls.Config, error) {
 	source, err := loadCredentials(files)

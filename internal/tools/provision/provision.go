@@ -107,7 +107,7 @@ func (f Fleet) CreateWitness(options WitnessOptions) error {
 		if err != nil {
 			return err
 		}
-		err = issueIfMissing(authority, f.join(member.Name), "witness", pki.Identity{CommonName: pki.WitnessCommonName, Hosts: hosts})
+		err = f.issueIfMissing(authority, f.join(member.Name), "witness", pki.Identity{CommonName: pki.WitnessCommonName, Hosts: hosts})
 		if files := pki.NewFiles(f.join(member.Name), "witness"); err == nil && pki.CheckHosts(files, hosts) != nil {
 			err = authority.Renew(files, pki.DefaultValidity, hosts...)
 		}
@@ -141,8 +141,8 @@ func (f Fleet) createOperator(witness config.WitnessClient) (*pki.Authority, err
 	if err != nil {
 		return nil, err
 	}
-	for name, commonName := range map[string]string{"operator": pki.OperatorCommonName, "metrics": pki.MetricsCommonName} {
-		if err := issueIfMissing(authority, f.join(name), name, pki.Identity{CommonName: commonName}); err != nil {
+	for name, commonName := range clientCommonNames {
+		if err := f.issueIfMissing(authority, f.join(name), name, pki.Identity{CommonName: commonName}); err != nil {
 			return nil, err
 		}
 	}
@@ -199,7 +199,7 @@ func (f Fleet) CreatePair(options PairOptions) error {
 	}
 	for _, settings := range nodes {
 		path := f.NodeConfigPath(options.Name, settings.Node)
-		if err := issueIfMissing(authority, filepath.Dir(path), "node", pki.NewNodeIdentity(options.Name, settings.Node)); err != nil {
+		if err := f.issueIfMissing(authority, filepath.Dir(path), "node", pki.NewNodeIdentity(options.Name, settings.Node)); err != nil {
 			return err
 		}
 		if err := config.Create(path, settings); err != nil {
@@ -238,12 +238,15 @@ func (f Fleet) Renew(validity time.Duration) ([]string, error) {
 	return paths, nil
 }
 
-func issueIfMissing(authority *pki.Authority, directory, name string, identity pki.Identity) error {
+func (f Fleet) issueIfMissing(authority *pki.Authority, directory, name string, identity pki.Identity) error {
 	files := pki.NewFiles(directory, name)
 	if _, err := os.Stat(files.Certificate); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return authority.Issue(files, identity, pki.DefaultValidity)
+	if err := authority.Issue(files, identity, pki.DefaultValidity); err != nil {
+		return err
+	}
+	return f.copyRevocations(directory)
 }
 
 func addDefaultPort(address string, port int) string {

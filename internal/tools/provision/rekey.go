@@ -12,31 +12,92 @@ import (
 	"twindisk/internal/platform/pki"
 )
 
+// clientCommonNames maps the directory of each key that belongs to no server to its common name.
+var clientCommonNames = map[string]string{"operator": pki.OperatorCommonName, "metrics": pki.MetricsCommonName}
+
 // RekeyNode revokes the key of one node, and gives it a new key and certificate. It returns the
-// directories that have changed: the node's, its peer's and those of the witness members, in that order.
+// directories whose hosts need the list: the node's, its peer's and those of the witness members, in that order.
 func (f Fleet) RekeyNode(pair string, node block.NodeID) ([]string, error) {
+	if !slices.Contains(f.ListPairs(), pair) {
+		return nil, fmt.Errorf("the fleet directory %s has no pair %q", f, pair)
+	}
+	own := filepath.Join(pair, node.String())
+	directories := append([]string{own, filepath.Join(pair, node.Peer().String())}, f.ListMembers()...)
+	return f.replaceKey(pki.NewFiles(f.join(own), "node"), pki.NewNodeIdentity(pair, node), directories)
+}
+
+// Rekey is RekeyNode for "operator", "metrics" or a witness member, whose key every host must refuse.
+// For a member, it also reissues the certificates of the others.
+func (f Fleet) Rekey(name string) ([]string, error) {
+	directories := append([]string{name, "operator"}, f.ListMembers()...)
+	directories = append(directories[:1], slices.DeleteFunc(directories[1:], func(other string) bool { return other == name })...)
+	for _, pair := range f.ListPairs() {
+		directories = append(directories, filepath.Join(pair, "a"), filepath.Join(pair, "b"))
+	}
+	if commonName, isClient := clientCommonNames[name]; isClient {
+		return f.replaceKey(pki.NewFiles(f.join(name), name), pki.Identity{CommonName: commonName}, directories)
+	}
+	if !slices.Contains(f.ListMembers(), name) {
+		return nil, fmt.Errorf("the key to replace must be PAIR a|b, operator, metrics or one of %v, got %q", f.ListMembers(), name)
+	}
+	files := pki.NewFiles(f.join(name), "witness")
+	generationNames, err := pki.ListGenerationNames(files)
+	if err != nil {
+		return nil, err
+	}
+	identities := map[string]pki.Identity{}
+	for _, member := range f.ListMembers() {
+		hosts, err := f.listMemberHosts(member)
+		if err != nil {
+			return nil, err
+		}
+		identities[member] = pki.Identity{CommonName: pki.WitnessCommonName, Hosts: append(hosts, pki.AddGenerationName(generationNames)...)}
+	}
 	authority, err := pki.LoadAuthority(f.join("ca"))
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(f.ListPairs(), pair) {
-		return nil, fmt.Errorf("the fleet directory %s has no pair %q", f, pair)
+	for member, identity := range identities {
+		if member == name {
+			continue // Its old key must not get the new name.
+		}
+		if err := authority.Issue(pki.NewFiles(f.join(member), "witness"), identity, pki.DefaultValidity); err != nil {
+			return nil, err
+		}
 	}
-	files := pki.NewFiles(f.join(pair, node.String()), "node")
-	list, err := pki.RevokeKey(f.join("ca", pki.RevocationFileName), files, fmt.Sprintf("node %s of pair %s", node, pair))
+	return f.replaceKey(files, identities[name], directories)
+}
+
+// replaceKey revokes the key in files, writes the list to directories, and returns their paths.
+func (f Fleet) replaceKey(files pki.Files, identity pki.Identity, directories []string) (paths []string, err error) {
+	authority, err := pki.LoadAuthority(f.join("ca"))
 	if err != nil {
 		return nil, err
 	}
-	var directories []string
-	for _, name := range append([]string{filepath.Join(pair, node.String()), filepath.Join(pair, node.Peer().String())}, f.ListMembers()...) {
+	list, err := pki.RevokeKey(f.join("ca", pki.RevocationFileName), files, filepath.Join(directories[0], filepath.Base(files.Key)))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range directories {
 		if err := pki.WriteRevocationList(f.join(name, pki.RevocationFileName), list); err != nil {
 			return nil, err
 		}
-		directories = append(directories, f.join(name))
+		paths = append(paths, f.join(name))
 	}
 	// The old certificate stays until the end, so the command can be repeated after an error.
 	if err := os.Remove(files.Key); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return directories, authority.Issue(files, pki.NewNodeIdentity(pair, node), pki.DefaultValidity)
+	return paths, authority.Issue(files, identity, pki.DefaultValidity)
+}
+
+// copyRevocations gives the host of directory the fleet's list of revoked keys, if that exists.
+func (f Fleet) copyRevocations(directory string) error {
+	list, err := os.ReadFile(f.join("ca", pki.RevocationFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return pki.WriteRevocationList(filepath.Join(directory, pki.RevocationFileName), list)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -33,14 +34,14 @@ var (
 )
 
 // gate runs before etcd's own authorization. It holds all requests until that is
-// enabled, refuses revoked keys, limits pairs to the key-value service and their quota, and registers a pair at its first request.
+// enabled, refuses revoked keys and removed pairs, limits pairs to the key-value service and their quota, and registers a pair at its first request.
 // It refuses a new member that the configuration lacks, and withholds every response that contains an invalid incarnation ID.
 type gate struct {
 	// opened is closed once etcd's authorization is on and register is set.
 	opened      chan struct{}
 	register    func(pair string) error
 	incarnation *incarnation
-	revoked     *pki.RevocationList
+	lists       *accessLists
 	quota       quota
 	publisher   publisher
 	// peerAddresses lists the members in the configuration. No other member could ever start.
@@ -105,8 +106,18 @@ func (g *gate) interceptStream(service any, stream grpc.ServerStream, info *grpc
 	if err := g.admitRequest(stream.Context(), info.FullMethod); err != nil {
 		return err
 	}
-	return handler(service, stream)
+	ctx, stop := g.lists.revoked.WatchCertificate(stream.Context(), getCertificate(stream.Context()))
+	defer stop()
+	return handler(service, revocableStream{stream, ctx})
 }
+
+// revocableStream ends when its caller's key is revoked.
+type revocableStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s revocableStream) Context() context.Context { return s.ctx }
 
 func (g *gate) admitRequest(ctx context.Context, method string) error {
 	select {
@@ -115,7 +126,7 @@ func (g *gate) admitRequest(ctx context.Context, method string) error {
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	certificate := getCertificate(ctx)
-	if err := g.revoked.CheckCertificate(certificate); err != nil {
+	if err := g.lists.revoked.CheckCertificate(certificate); err != nil {
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
 	commonName := certificate.Subject.CommonName
@@ -125,6 +136,9 @@ func (g *gate) admitRequest(ctx context.Context, method string) error {
 	pair, isPair := pki.ParsePairCommonName(commonName)
 	if !isPair || !strings.HasPrefix(method, "/etcdserverpb.KV/") && method != publishPositionName {
 		return errDenied
+	}
+	if g.lists.removals.Load().IsRemoved(pair) {
+		return rpctypes.ErrGRPCPermissionDenied
 	}
 	if _, isRegistered := g.registeredPairs.Load(pair); isRegistered {
 		return nil

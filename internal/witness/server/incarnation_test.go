@@ -27,9 +27,13 @@ import (
 func (w *testWitness) connectAsOperator() *grpc.ClientConn {
 	settings, err := config.LoadFleet(w.fleet.OperatorConfigPath())
 	require.NoError(w, err)
-	tlsConfig, err := pki.NewClientConfig(settings.Witness.TLS)
+	return w.connect(settings.Witness.Endpoints[0], settings.Witness.TLS)
+}
+
+func (w *testWitness) connect(address string, files pki.Files) *grpc.ClientConn {
+	tlsConfig, err := pki.NewClientConfig(files)
 	require.NoError(w, err)
-	connection, err := grpc.NewClient(settings.Witness.Endpoints[0], grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))
+	connection, err := grpc.NewClient(address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))
 	require.NoError(w, err)
 	return connection
 }

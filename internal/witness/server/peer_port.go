@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/pki"
 )
 
 // maxMemberConnectionCount bounds the connections and the dials to one other member.
@@ -33,15 +34,16 @@ type peerPort struct {
 	client    *http.Client
 	clientTLS *tls.Config
 	host      string
+	revoked   *pki.RevocationList
 	// isEmpty means that this member has no data directory yet.
 	isEmpty bool
 	etcd    atomic.Pointer[httputil.ReverseProxy]
 }
 
 // listenOnPeerPort accepts connections, which wait until serve.
-func listenOnPeerPort(settings *config.Witness, peerTLS transport.TLSInfo, isEmpty bool) (port *peerPort, serve func(), err error) {
+func listenOnPeerPort(settings *config.Witness, peerTLS transport.TLSInfo, revoked *pki.RevocationList, isEmpty bool) (port *peerPort, serve func(), err error) {
 	address := settings.GetOwnMember().PeerAddress
-	port = &peerPort{ServeMux: http.NewServeMux(), isEmpty: isEmpty}
+	port = &peerPort{ServeMux: http.NewServeMux(), revoked: revoked, isEmpty: isEmpty}
 	if port.host, _, err = net.SplitHostPort(address); err != nil {
 		return nil, nil, err
 	}
@@ -61,7 +63,7 @@ func listenOnPeerPort(settings *config.Witness, peerTLS transport.TLSInfo, isEmp
 		DialContext: (&net.Dialer{Timeout: setupTimeout}).DialContext, MaxConnsPerHost: maxMemberConnectionCount,
 		TLSClientConfig: port.clientTLS, TLSHandshakeTimeout: setupTimeout, MaxIdleConnsPerHost: 8,
 	}}
-	port.server = &http.Server{Handler: port, ReadHeaderTimeout: 5 * time.Second, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
+	port.server = &http.Server{Handler: http.HandlerFunc(port.admitRequest), ReadHeaderTimeout: 5 * time.Second, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
 	port.HandleFunc("/", port.forwardRequest)
 	return port, func() { _ = port.server.Serve(port.listener) }, nil
 }
@@ -70,6 +72,19 @@ func (p *peerPort) close() {
 	_ = p.listener.Close() // It has no data to lose. server knows it only once Serve has started.
 	_ = p.server.Close()
 	p.client.CloseIdleConnections()
+}
+
+// admitRequest refuses a revoked key, and ends its streams.
+func (p *peerPort) admitRequest(writer http.ResponseWriter, request *http.Request) {
+	certificate := request.TLS.PeerCertificates[0]
+	if err := p.revoked.CheckCertificate(certificate); err != nil {
+		writer.Header().Set("Connection", "close") // Only a new handshake presents the key's replacement.
+		http.Error(writer, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	ctx, stop := p.revoked.WatchCertificate(request.Context(), certificate)
+	defer stop()
+	p.ServeHTTP(writer, request.WithContext(ctx))
 }
 
 // forwardTo starts to pass requests to etcd's peer listener at address.
@@ -119,6 +134,9 @@ func (p *peerPort) callMember(ctx context.Context, address, path string, input, 
 		return err
 	}
 	defer response.Body.Close()
+	if err := p.revoked.CheckCertificate(response.TLS.PeerCertificates[0]); err != nil {
+		return err
+	}
 	if content, err = io.ReadAll(response.Body); err != nil {
 		return err
 	}

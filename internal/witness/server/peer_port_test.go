@@ -43,11 +43,19 @@ func createSettings(t *testing.T) *config.Witness {
 	return settings
 }
 
+func listenWithoutEtcd(t *testing.T, settings *config.Witness) (port *peerPort, serve func(), err error) {
+	lists, err := loadAccessLists(settings.TLS)
+	require.NoError(t, err)
+	etcdConfig, err := newEtcdConfig(settings, &gate{lists: lists})
+	require.NoError(t, err)
+	return listenOnPeerPort(settings, etcdConfig.PeerTLSInfo, lists.revoked, false)
+}
+
 // A member that stops at once may close its port before the goroutine of serve has run.
 func TestCloseReleasesThePortBeforeServe(t *testing.T) {
 	settings := createSettings(t)
 	for range 2 {
-		port, _, err := listenOnPeerPort(settings, newEtcdConfig(settings, &gate{}).PeerTLSInfo, false)
+		port, _, err := listenWithoutEtcd(t, settings)
 		require.NoError(t, err)
 		port.close()
 	}
@@ -56,7 +64,7 @@ func TestCloseReleasesThePortBeforeServe(t *testing.T) {
 func TestDialsToADeadMemberAreBounded(t *testing.T) {
 	t.Parallel()
 	settings := createSettings(t)
-	port, _, err := listenOnPeerPort(settings, newEtcdConfig(settings, &gate{}).PeerTLSInfo, false)
+	port, _, err := listenWithoutEtcd(t, settings)
 	require.NoError(t, err)
 	t.Cleanup(port.close)
 

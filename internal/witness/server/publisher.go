@@ -2,7 +2,7 @@ package server
 
 import (
 	"context"
-	"math"
+	"errors"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,11 +39,8 @@ type publication struct {
 // publishPosition handles witness.PublishPositionMethod.
 func (p *publisher) publishPosition(ctx context.Context, request witness.PositionRequest) (witness.PositionResponse, error) {
 	var response witness.PositionResponse
-	user := getCertificate(ctx).Subject.CommonName
-	pair, isPair := pki.ParsePairCommonName(user)
-	// etcd cannot check this itself, because an entry has one user.
-	caller, prefix := &auth.AuthInfo{Username: user, Revision: math.MaxUint64}, witness.FormatStatePrefix(pair)
-	if !isPair || p.server.AuthStore().IsPutPermitted(caller, []byte(prefix)) != nil {
+	pair, isPair := pki.ParsePairCommonName(getCertificate(ctx).Subject.CommonName)
+	if !isPair {
 		return response, errDenied
 	}
 	transaction, err := request.BuildTransaction(pair)
@@ -127,5 +124,10 @@ func (p *publisher) commitBatch(ctx context.Context, batch []*publication) (*pb.
 	for _, entry := range batch {
 		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: entry.transaction}})
 	}
-	return p.server.Txn(ctx, request)
+	for {
+		// A registration while the entry was queued makes etcd reject it.
+		if response, err := p.server.Txn(ctx, request); !errors.Is(err, auth.ErrAuthOldRevision) {
+			return response, err
+		}
+	}
 }

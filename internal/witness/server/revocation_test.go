@@ -21,7 +21,7 @@ func createMembers(t *testing.T) (members []*incarnation, serveFunctions []func(
 	for _, name := range fleet.ListMembers() {
 		settings, err := config.LoadWitness(fleet.WitnessConfigPath(name))
 		require.NoError(t, err)
-		port, serve, err := listenOnPeerPort(settings, newEtcdConfig(settings, &gate{}).PeerTLSInfo, false)
+		port, serve, err := listenWithoutEtcd(t, settings)
 		require.NoError(t, err)
 		t.Cleanup(port.close)
 		members, serveFunctions = append(members, newIncarnation(settings, port, nil)), append(serveFunctions, serve)

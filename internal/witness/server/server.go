@@ -34,7 +34,7 @@ import (
 // setupTimeout bounds one change of users. A proposal sent during an election gets no answer.
 const setupTimeout = 3 * time.Second
 
-// maintenanceInterval is how often a member checks that the incarnation ID is valid, and reads the list of revoked keys.
+// maintenanceInterval is how often a member checks that the incarnation ID is valid.
 const maintenanceInterval = 250 * time.Millisecond
 
 // Run serves until ctx ends, and then returns nil. It holds a lock on the PID file meanwhile.
@@ -64,12 +64,15 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 	for _, member := range settings.Members {
 		requestGate.peerAddresses = append(requestGate.peerAddresses, member.PeerAddress)
 	}
-	if requestGate.revoked, err = pki.LoadRevocationList(settings.TLS); err != nil {
+	if requestGate.lists, err = loadAccessLists(settings.TLS); err != nil {
 		return err
 	}
-	etcdConfig := newEtcdConfig(settings, requestGate)
+	etcdConfig, err := newEtcdConfig(settings, requestGate)
+	if err != nil {
+		return err
+	}
 	isEmpty := !wal.Exist(datadir.ToWALDir(etcdConfig.Dir))
-	port, servePort, err := listenOnPeerPort(settings, etcdConfig.PeerTLSInfo, isEmpty)
+	port, servePort, err := listenOnPeerPort(settings, etcdConfig.PeerTLSInfo, requestGate.lists.revoked, isEmpty)
 	if err != nil {
 		return fmt.Errorf("listen on peer_address: %w", err)
 	}
@@ -107,6 +110,11 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 		}
 		etcd.Close()
 	}()
+	stopMetrics, err := serveMetrics(settings, etcd)
+	if err != nil {
+		return fmt.Errorf("listen on metrics_address: %w", err)
+	}
+	defer stopMetrics()
 	if err := identity.waitUntilReady(ctx, etcd.Server); err != nil {
 		return err
 	}
@@ -135,12 +143,17 @@ func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, 
 	requestGate.register = newRegistrar(ctx, authStore, client)
 	requestGate.incarnation.resume(ctx, etcd.Server, client)
 	maintainIncarnation := requestGate.incarnation.start(etcd.Server, client)
-	var revocationErr error
-	for isOpen := false; ; isOpen = true {
-		hadError := revocationErr != nil
-		if revocationErr = requestGate.revoked.Reload(); revocationErr != nil && !hadError {
-			slog.Error("cannot read the list of revoked keys", "error", revocationErr)
+	for requestGate.lists.start(ctx, client, authStore) != nil {
+		if err := waitForRetry(ctx); err != nil {
+			return err
 		}
+	}
+	go func() {
+		for waitForRetry(ctx) == nil {
+			_, _ = requestGate.lists.sync(ctx, nil) // Without a quorum, no pair is served.
+		}
+	}()
+	for isOpen := false; ; isOpen = true {
 		if err := maintainIncarnation(ctx); err != nil {
 			slog.Debug("the incarnation ID could not be checked or replaced", "error", err)
 		}
@@ -195,7 +208,7 @@ func enableAuthorization(ctx context.Context, client clientv3.Auth) error {
 	return err
 }
 
-func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
+func newEtcdConfig(settings *config.Witness, requestGate *gate) (*embed.Config, error) {
 	own := settings.GetOwnMember()
 	result := embed.NewConfig()
 	result.Name = own.Name
@@ -206,9 +219,6 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 	result.ListenPeerUrls = newURLs("127.0.0.1:0") // Behind the peerPort.
 	// With a separate HTTP listener, the client port runs gRPC's own server, not net/http's.
 	result.ListenClientHttpUrls = newURLs("127.0.0.1:0")
-	if settings.MetricsAddress != "" {
-		result.ListenClientHttpUrls = newURLs(settings.GetListenAddress(settings.MetricsAddress))
-	}
 	var members []string
 	for _, member := range settings.Members {
 		members = append(members, member.Name+"=https://"+member.PeerAddress)
@@ -220,8 +230,16 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 		CertFile: settings.TLS.Certificate, KeyFile: settings.TLS.Key, TrustedCAFile: settings.TLS.CA, ClientCertAuth: true,
 	}
 	result.PeerTLSInfo = result.ClientTLSInfo
-	result.PeerTLSInfo.AllowedCNs = []string{pki.WitnessCommonName}
-	// The common name identifies a member; its source address may be any of its host's.
+	generationNames, err := pki.ListGenerationNames(settings.TLS)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(generationNames); count > 0 {
+		result.PeerTLSInfo.AllowedHostnames = generationNames[count-1:]
+	} else {
+		result.PeerTLSInfo.AllowedCNs = []string{pki.WitnessCommonName}
+	}
+	// That name identifies a member; its source address may be any of its host's.
 	result.PeerTLSInfo.SkipClientSANVerify = true
 	result.EnableGRPCGateway = false
 	result.GRPCAdditionalServerOptions = []grpc.ServerOption{
@@ -230,6 +248,7 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 	result.ServiceRegister = func(server *grpc.Server) {
 		server.RegisterService(&grpc.ServiceDesc{ServiceName: witness.ServiceName, Methods: []grpc.MethodDesc{
 			witness.PublishPositionMethod.Bind(requestGate.publisher.publishPosition),
+			witness.SyncMemberMethod.Bind(requestGate.lists.sync),
 		}}, nil)
 	}
 	result.MaxRequestBytes = 128 << 10 // The longest list of volumes has under 90 KiB.
@@ -239,7 +258,7 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 	// Nothing reads history. Periodic compaction bounds it to a minute or two of publications.
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
 	result.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(settings.LogLevel))
-	return result
+	return result, nil
 }
 
 func newURLs(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }
