@@ -32,7 +32,7 @@ func (d *nullDevice) Release(request *block.Request) {
 
 // BenchmarkOwnGuest measures what the Router and the Gate add to a request of the primary's own guests.
 func BenchmarkOwnGuest(b *testing.B) {
-	primary, _ := newPair(b, time.Hour)
+	primary, _ := newPair(b)
 	primary.promote(&nullDevice{})
 	for _, device := range []block.Device{&nullDevice{}, primary.routers[0]} {
 		b.Run(fmt.Sprintf("%T", device), func(b *testing.B) {
@@ -52,7 +52,7 @@ func BenchmarkOwnGuest(b *testing.B) {
 
 // BenchmarkForwarded measures the time that forwarding adds, over TLS on loopback, with a closed loop on each volume.
 func BenchmarkForwarded(b *testing.B) {
-	primary, secondary := newPair(b, time.Hour)
+	primary, secondary := newPair(b)
 	var devices []block.Device
 	for range volumeCount {
 		devices = append(devices, &nullDevice{})

@@ -33,9 +33,10 @@ type client struct {
 	isEnabled, isDialing bool
 	redialDelay          time.Duration
 	connection           *connection
-	// isReady means that connection has brought a frameReady. unreadySince is when that last became false.
-	isReady      bool
-	unreadySince time.Duration
+	// isReady means that connection has brought a frameReady.
+	isReady bool
+	// heldSince starts the IOHoldTimeout: then the client was last ready, or the guests were last suspended.
+	heldSince time.Duration
 
 	lastID uint64
 	unsent fifo.Queue[*operation]
@@ -56,7 +57,7 @@ func newClient(options *Options, executor eventloop.Executor) *client {
 }
 
 func (c *client) enable() {
-	c.isEnabled, c.redialDelay, c.unreadySince = true, 0, c.executor.Now()
+	c.isEnabled, c.redialDelay, c.heldSince = true, 0, c.executor.Now()
 	c.dial()
 }
 
@@ -97,6 +98,9 @@ func (c *client) tick() {
 	if c.connection != nil && c.executor.Now()-c.connection.receivedAt > c.options.PeerTimeout {
 		c.closeConnection(errPrimarySilent)
 	}
+	if c.options.AreGuestsSuspended() {
+		c.heldSince = c.executor.Now()
+	}
 	c.sendOperations()
 }
 
@@ -108,7 +112,7 @@ func (c *client) closeConnection(reason error) {
 	c.connection.close()
 	if c.isReady {
 		c.options.logClosure(reason)
-		c.unreadySince = c.executor.Now()
+		c.heldSince = c.executor.Now()
 	}
 	c.connection, c.isReady = nil, false
 	var unanswered fifo.Queue[*operation]
@@ -144,7 +148,7 @@ func (c *client) sendOperations() {
 			c.sendOperation(c.unsent.Pop())
 		}
 		c.connection.stream.Flush()
-	case c.executor.Now()-c.unreadySince > c.options.IOHoldTimeout && !c.options.AreGuestsSuspended():
+	case c.executor.Now()-c.heldSince > c.options.IOHoldTimeout && !c.options.AreGuestsSuspended():
 		c.returnUnsent(block.ErrUnavailable)
 	}
 }

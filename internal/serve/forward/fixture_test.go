@@ -2,7 +2,6 @@ package forward
 
 import (
 	"log/slog"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"twindisk/internal/platform/pki"
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/serve/token"
+	"twindisk/test/simulation/world"
 )
 
 const (
@@ -42,13 +42,12 @@ func (fixedStore) StoreAttachment(_ block.AttachmentValue, done func(error)) { d
 // testNode has real loops, and reaches its peer over TLS on loopback.
 type testNode struct {
 	*Endpoint
-	t           testing.TB
-	group       *eventloop.Group
-	control     *eventloop.Loop
-	pool        *bufferpool.Pool
-	loops       [volumeCount]*eventloop.Loop
-	devices     [volumeCount]*blocktest.MemoryDevice
-	isSuspended atomic.Bool
+	t       testing.TB
+	group   *eventloop.Group
+	control *eventloop.Loop
+	pool    *bufferpool.Pool
+	loops   [volumeCount]*eventloop.Loop
+	devices [volumeCount]*blocktest.MemoryDevice
 }
 
 // splitNetwork lets both nodes listen before either knows the other's port.
@@ -88,7 +87,7 @@ func newNetworks(t testing.TB) (networks [2]splitNetwork) {
 }
 
 // newPair returns two nodes, of which neither is the primary.
-func newPair(t testing.TB, ioHoldTimeout time.Duration) (a, b *testNode) {
+func newPair(t testing.TB) (a, b *testNode) {
 	var nodes [2]*testNode
 	for id, network := range newNetworks(t) {
 		n := &testNode{t: t}
@@ -102,12 +101,12 @@ func newPair(t testing.TB, ioHoldTimeout time.Duration) (a, b *testNode) {
 			require.NoError(t, n.pool.Close())
 		})
 		n.control, nodes[id] = n.group.NewLoop(), n
-		n.control.Call(func() { n.start(block.NodeID(id), network, ioHoldTimeout) })
+		n.control.Call(func() { n.start(block.NodeID(id), network) })
 	}
 	return nodes[0], nodes[1]
 }
 
-func (n *testNode) start(id block.NodeID, network transport.Network, ioHoldTimeout time.Duration) {
+func (n *testNode) start(id block.NodeID, network transport.Network) {
 	n.Endpoint = NewEndpoint(Options{
 		Options: token.Options{
 			Self: id, Scheduler: task.NewScheduler(n.control), TakeoverTimeout: time.Hour,
@@ -115,7 +114,7 @@ func (n *testNode) start(id block.NodeID, network transport.Network, ioHoldTimeo
 		},
 		NewExecutor: func() eventloop.Executor { return n.group.NewLoop() },
 		Network:     network, Pool: n.pool, PeerTimeout: 500 * time.Millisecond,
-		IOHoldTimeout: ioHoldTimeout, AreGuestsSuspended: n.isSuspended.Load,
+		AreGuestsSuspended: func() bool { return true },
 	})
 	n.WrapNetwork().Accept(func(_ transport.ConnectionHeader, connection transport.Connection) { connection.Close() })
 	for index := range volumeCount {
@@ -194,4 +193,38 @@ func (n *testNode) submit(volume int, request block.Request, fill byte) <-chan r
 
 func newRequest(op block.Op, offset, length int64) block.Request {
 	return block.Request{Op: op, Offset: offset, Length: length, Token: clientToken}
+}
+
+const virtualHoldTimeout = 15 * time.Second
+
+// virtualNode has one volume and one loop, in virtual time. Its peer is down.
+type virtualNode struct {
+	*world.World
+	*Endpoint
+	scheduler   *task.Scheduler
+	router      *Router
+	isSuspended bool
+}
+
+func newVirtualNode(t *testing.T) *virtualNode {
+	n := &virtualNode{World: world.New(1, world.DefaultConfig())}
+	process := n.Hosts[0].StartProcess()
+	n.scheduler = task.NewScheduler(process.NewExecutor())
+	pool, err := bufferpool.New(1 << 20)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		n.scheduler.Abandon()
+		require.NoError(t, pool.Close())
+	})
+	n.Endpoint = NewEndpoint(Options{
+		Options: token.Options{
+			Scheduler: n.scheduler, TakeoverTimeout: time.Hour, IsServing: func() bool { return true },
+			Logger: slog.New(slog.DiscardHandler),
+		},
+		NewExecutor: func() eventloop.Executor { return n.scheduler.Executor }, Network: process.Network(), Pool: pool,
+		PeerTimeout: time.Second, IOHoldTimeout: virtualHoldTimeout,
+		AreGuestsSuspended: func() bool { return n.isSuspended },
+	})
+	n.router, _ = n.AddVolume(0, n.scheduler)
+	return n
 }

@@ -3,7 +3,6 @@ package forward
 import (
 	"bytes"
 	"encoding/binary"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -13,12 +12,9 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/block/blocktest"
-	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/transport"
-	"twindisk/internal/serve/token"
-	"twindisk/test/simulation/world"
 )
 
 // scriptedStream is a connection whose peer sends input. It ignores the output.
@@ -98,23 +94,8 @@ func buildServerFrames() []byte {
 // runScript gives input to a primary, or else to a client that has sent sampleRequests. It returns the number of
 // requests that were executed or answered, and whether the input has ended the connection.
 func runScript(t *testing.T, input []byte, isPrimary bool) (requestCount int, isClosed bool) {
-	w := world.New(1, world.DefaultConfig())
-	process := w.Hosts[0].StartProcess()
-	executor := process.NewExecutor()
-	scheduler := task.NewScheduler(executor)
-	defer scheduler.Abandon()
-	pool, err := bufferpool.New(1 << 20)
-	require.NoError(t, err)
-	defer pool.Close()
-	e := NewEndpoint(Options{
-		Options: token.Options{
-			Scheduler: scheduler, TakeoverTimeout: time.Hour, IsServing: func() bool { return true },
-			Logger: slog.New(slog.DiscardHandler),
-		},
-		NewExecutor: func() eventloop.Executor { return executor },
-		Network:     process.Network(), Pool: pool, PeerTimeout: time.Hour, IOHoldTimeout: time.Hour,
-	})
-	router, _ := e.AddVolume(0, scheduler)
+	n := newVirtualNode(t)
+	e, executor, scheduler, router := n.Endpoint, n.scheduler.Executor, n.scheduler, n.router
 	device, stream := blocktest.NewMemoryDevice(executor, volumeSize), &scriptedStream{input: input}
 	executor.Post(func() {
 		if isPrimary {
@@ -131,7 +112,7 @@ func runScript(t *testing.T, input []byte, isPrimary bool) (requestCount int, is
 			router.Submit(&request)
 		}
 	})
-	w.RunFor(100 * time.Millisecond)
+	n.RunFor(100 * time.Millisecond)
 	for _, count := range device.GetStatistics().Submitted {
 		requestCount += count
 	}

@@ -28,7 +28,7 @@ func (n *testNode) holdRequests() <-chan heldRequest {
 }
 
 func TestEveryOperationGivesTheSameResultOnBothNodes(t *testing.T) {
-	a, b := newPair(t, time.Hour)
+	a, b := newPair(t)
 	a.promote()
 	for volume, n := range []*testNode{a, b} {
 		run := func(request block.Request) result { return receive(t, n.submit(volume, request, 7)) }
@@ -48,7 +48,7 @@ func TestEveryOperationGivesTheSameResultOnBothNodes(t *testing.T) {
 }
 
 func TestFlagsAndErrorsAreForwarded(t *testing.T) {
-	a, b := newPair(t, time.Hour)
+	a, b := newPair(t)
 	held := a.holdRequests()
 	a.promote()
 	for index, expected := range []error{block.ErrIO, block.ErrNoSpace, block.ErrUnavailable} {
@@ -64,7 +64,7 @@ func TestFlagsAndErrorsAreForwarded(t *testing.T) {
 }
 
 func TestRequestOutsideTheExportsFails(t *testing.T) {
-	a, b := newPair(t, time.Hour)
+	a, b := newPair(t)
 	a.promote(a.devices[0])
 	require.Equal(t, block.ErrIO, receive(t, b.submit(0, newRequest(block.OpWrite, volumeSize-1, 2), 0)).err)
 	for _, n := range []*testNode{a, b} {
@@ -76,7 +76,7 @@ func TestRequestOutsideTheExportsFails(t *testing.T) {
 
 func TestUnansweredRequestsFollowTheRoleInOrder(t *testing.T) {
 	for _, clientNode := range []block.NodeID{block.NodeA, block.NodeB} {
-		a, b := newPair(t, time.Hour)
+		a, b := newPair(t)
 		client, heldOnA, heldOnB := []*testNode{a, b}[clientNode], a.holdRequests(), b.holdRequests()
 		a.promote()
 		requests := []block.Request{
@@ -113,7 +113,7 @@ func TestUnansweredRequestsFollowTheRoleInOrder(t *testing.T) {
 
 func TestStalledVolumeHoldsBoundedMemoryAndDelaysNothingElse(t *testing.T) {
 	const volumeQuota, writeCount = 2 << 20, 100
-	a, b := newPair(t, time.Hour)
+	a, b := newPair(t)
 	held := a.holdRequests()
 	a.promote()
 	var results []<-chan result
@@ -138,21 +138,27 @@ func TestStalledVolumeHoldsBoundedMemoryAndDelaysNothingElse(t *testing.T) {
 	}
 }
 
-func TestRequestsWithoutAPrimaryFailOnlyIfTheGuestsRun(t *testing.T) {
-	const ioHoldTimeout = 50 * time.Millisecond
-	a, b := newPair(t, ioHoldTimeout)
-	require.Equal(t, block.ErrUnavailable, receive(t, b.submit(0, newRequest(block.OpWrite, 0, 512), 1)).err)
-
-	b.isSuspended.Store(true)
-	done := b.submit(0, newRequest(block.OpWrite, 512, 512), 2)
-	time.Sleep(4 * ioHoldTimeout)
-	a.promote()
-	require.NoError(t, receive(t, done).err)
-	require.Equal(t, append(make([]byte, 512), bytes.Repeat([]byte{2}, 512)...), a.devices[0].ReadBytes(0, 1024))
+// The first lane may connect, and so resume the guests, before the request's own.
+func TestHoldTimeoutCountsOnlyWhileTheGuestsRun(t *testing.T) {
+	n := newVirtualNode(t)
+	n.isSuspended = true
+	request, isDone := newRequest(block.OpWrite, 0, 512), false
+	request.OnDone = func() { isDone = true }
+	n.scheduler.Post(func() {
+		n.router.Admit(&request)
+		n.router.Submit(&request)
+	})
+	n.RunFor(3 * virtualHoldTimeout)
+	n.isSuspended = false
+	n.RunFor(virtualHoldTimeout * 9 / 10)
+	require.False(t, isDone)
+	n.RunFor(virtualHoldTimeout * 2 / 10)
+	require.True(t, isDone)
+	require.Equal(t, block.ErrUnavailable, request.Err)
 }
 
 func TestReleaseCancelsAWaitingRequest(t *testing.T) {
-	a, b := newPair(t, time.Hour)
+	a, b := newPair(t)
 	a.promote()
 	a.devices[0].SetBufferLimit(0)
 	for _, n := range []*testNode{a, b} {
