@@ -28,3 +28,5 @@ Each node fences only its own clients, so a proxy that leads to the other node i
 a token there would fail the writes of each VM that a failover starts behind a proxy, which sends the same messages as the stale one.
 The marker's I/O first [blocked the node on a hung disk](S132-marker-file-blocks-node.md). That is fixed. [A hidden proxy](L153-hidden-proxy-is-not-fenced.md) is not covered either.
 A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a client behind a proxy writes only with the token of a URI, and a forced promotion ends every token. `TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode` in `test/simulation/attachments` has this history.

@@ -26,3 +26,5 @@ Each term now adds a random step: `TestWriteCountsOfBootsDiffer`.
 The expected failure is `L151-stale-save-has-equal-marker.py`.
 
 **Test.** `TestSavesAtEqualPositionsAreDistinguished` makes six saves at one position, more than the record keeps, and only the last is admitted.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save carries a save ID, and nothing compares positions. `TestSaveIsStaleAfterAVMWithTheSameRequests` in `test/simulation/attachments` has this history.

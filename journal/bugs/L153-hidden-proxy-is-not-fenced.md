@@ -13,3 +13,5 @@ A node in the group that `/proc`'s option `gid` names sees the processes.
 The exit status, which a pidfd gives even for a hidden process, does not separate them either. A QEMU that is shut down after the node has closed its connection exits with 0 and without `NBD_CMD_DISC`, as a proxy's process does.
 
 **Expected failure.** `L153-hidden-proxy-is-not-fenced.py` shows it. Without `hidepid`, the VM is fenced.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a client whose process is unknown writes only with the token of a URI. `TestVMBehindAProxyIsFencedWhateverItsProcess` in `test/simulation/attachments` has this history.

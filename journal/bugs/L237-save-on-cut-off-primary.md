@@ -20,3 +20,5 @@ A model that tested the history of clients has shown that case with a hot-plugge
 `resumeStopWatch` sets `isTermUnrecorded` only if the volume has a stop, so the peer never records its `WrittenTerm`. No fix of that was tried. The finder's diagnosis suggests dropping that condition, at the cost above.
 
 **Expected failure.** `L237-first-stop-on-cut-off-primary.py`. Its control attaches the disk at the boot.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save ID is replicated before the save succeeds, and the peer's first write clears it. `TestSaveOnACutOffPrimaryIsNotRestoredOverThePeersWrites` in `test/simulation/attachments` has this history.

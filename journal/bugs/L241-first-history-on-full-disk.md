@@ -12,3 +12,5 @@ The stale save is admitted, and overwrites a flushed block.
 **Expected failure.** `L241-first-history-on-full-disk.py`. Its control boots a VM once before the disks fill.
 
 **On Btrfs.** A model that tested the last fixes showed the same result with existing files, in 5 of 6 runs: the overwrite that [S173](S173-device-stops-drain-reserve.md) introduced needs space on a copy-on-write file system. Both disks were full, and both nodes lost power. That variant has no expected failure.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save whose ID cannot be stored fails, and so does a write that cannot clear it. `TestFullDisksLetNoWritePassASaveID` in `test/simulation/attachments` has this history.

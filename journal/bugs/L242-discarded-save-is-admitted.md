@@ -11,3 +11,5 @@ The save is then admitted on a, although the volume no longer has the content th
 A stale mark is never cleared, so this would refuse valid saves. A fix must select the stops that follow a discarded write, and store the marks before the rejoin proceeds.
 
 **Workaround.** Before `rejoin --discard-local-writes`, delete the saves that were made on that node since the promotion.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save ID is discarded with the writes of its history. `TestSaveOfADiscardedHistoryIsRefused` in `test/simulation/attachments` has this history.

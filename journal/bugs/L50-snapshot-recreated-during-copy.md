@@ -14,3 +14,5 @@ A later snapshot of that name refuses them, and the refusal gives a name with th
 **Tests.** `TestCopyBehindAProxyDoesNotContinueWithALaterSnapshot`, `TestForwardedReaderThatHasDetachedLeavesTheNameUsable`.
 
 **Left.** The list does not outlive a reboot of the node. A remote tool would have to wait through that and the next `create`.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a reader whose process is unknown must name the snapshot's ID. `TestCopyThroughAProxyDoesNotContinueWithALaterSnapshot` in `test/simulation/attachments` has this history.

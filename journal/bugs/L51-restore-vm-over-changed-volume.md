@@ -29,3 +29,5 @@ On NBD, a restored VM sends the same messages as one that boots.
 A save sends the flush and the `NBD_CMD_DISC` of any exit, NBD has no state that enters a save, and libvirt passes the file as a descriptor after `-incoming defer`. So the node sees the same messages and arguments in both.
 
 **Expected failure.** `L51-restored-nbd-vm.py` restores a Linux guest on NBD, which overwrites a later VM's block. On vhost-user it does not.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save carries a save ID, which the first write clears. `TestSaveIsStaleHoweverManyVMsHaveStoppedSince` in `test/simulation/attachments` has this history.

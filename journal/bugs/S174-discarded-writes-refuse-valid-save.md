@@ -13,3 +13,5 @@ Nothing has written since the save, but after a switchover or a reboot its resto
 - The node does not record the term that it had when the branches parted. Dropping the whole value also forgets writes that both branches share, which can admit a stale save as in L237.
 
 **Workaround.** Boot the VM instead of restoring it. After a wrong promotion, rejoin the peer before you save a VM.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a rejoin copies the promoted node's save IDs, and merges nothing. `TestDiscardedWritesRefuseNoValidSave` in `test/simulation/attachments` has this history.

@@ -10,3 +10,5 @@ It needs equal request counts, as from an idle data disk or a deterministic boot
 **No fix was tried.** The finder's diagnosis suggests letting the history's match by marker take precedence. That must not admit the stale saves of [L151](L151-stale-save-matches-later-stop.md).
 
 **Expected failure.** `S175-equal-positions-refuse-save.py`. Its control writes once more before the save.
+
+**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save carries a save ID, and nothing compares positions. `TestSaveIsValidOnANodeWhereAVMHasMadeTheSameRequests` in `test/simulation/attachments` has this history.
