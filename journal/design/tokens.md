@@ -87,5 +87,3 @@ Unflushed writes may be lost if both nodes lose their caches, so random runs avo
 
 **The oracle's own errors.** It compared times with `<`, so a write that followed an acknowledgement in the same instant superseded nothing, and two fault points passed.
 It also took the first of several zeroings that match a sector. Only the fault points exposed the former.
-
-RESULTS

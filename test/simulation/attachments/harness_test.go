@@ -246,7 +246,7 @@ func (n *node) startEndpoint() {
 		NewExecutor: func() eventloop.Executor { return n.process.NewExecutor() },
 		Network:     observedNetwork{n.process.Network(), n}, Pool: pool,
 		PeerTimeout: peerTimeout, IOHoldTimeout: ioHoldTimeout,
-		AreGuestsSuspended: func() bool { return n.supervisor.AreGuestsSuspended() },
+		AreGuestsSuspended: func() bool { return n.supervisor != nil && n.supervisor.AreGuestsSuspended() },
 	})
 }
 
