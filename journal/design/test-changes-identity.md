@@ -47,3 +47,4 @@ Each runs the command, and keeps its check of the data.
 - The step `held write` of the block histories no longer holds the writes of a stopped node, whose next process would hang. That failed other seeds on 0.4.0 too.
 - `TestPartitionOverlapsOnlyItsDisk` is a part of `TestOverlapsOfPartitionsAndStackedDevices`.
 - The script of L127 accepts the image that returns. It still fails for its own reason, and its control passes.
+- `test/format` now records the extracted images in the catalogs, as `test/upgrade` already did. Its checks are unchanged.

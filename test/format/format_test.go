@@ -69,6 +69,8 @@ func restoreArchive(t *testing.T, archivePath string) *pairtest.Pair {
 		require.NoError(t, os.RemoveAll(p.GetPath(node, "metadata")))
 	}
 	runTar(t, p, "--extract", "--gzip", "--no-same-owner", "--file", archivePath)
+	p.RecordExtractedImages("vm00")
+	p.RecordExtractedImages("vm01")
 	return p
 }
 

@@ -1,9 +1,7 @@
 package upgrade
 
 import (
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,7 +13,6 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/storage/envelope"
 	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
@@ -37,19 +34,14 @@ func restoreArchive(t *testing.T, archivePath string, rebootedNodes []block.Node
 		if slices.Contains(rebootedNodes, node) {
 			bootID = "an earlier boot"
 		}
-		editEnvelopes(t, p.GetPath(node, "metadata/superblock*"), "TWDSUPER", func(payload []byte) []byte {
+		pairtest.EditEnvelopes(t, p.GetPath(node, "metadata/superblock*"), "TWDSUPER", func(payload []byte) []byte {
 			payload = regexp.MustCompile(`"files":\[\d+,\d+\],`).ReplaceAll(payload, nil)
 			return regexp.MustCompile(`"complete_boot":"[^"]+"`).ReplaceAll(payload, fmt.Appendf(nil, `"complete_boot":%q`, bootID))
 		})
-		editEnvelopes(t, p.GetPath(node, "metadata/catalog*"), "TWDCATLG", func(payload []byte) []byte {
-			for _, volume := range volumes {
-				identities := regexp.MustCompile(`("name":"` + volume.name + `".*?"identities":)\[.*?\]`)
-				payload = identities.ReplaceAll(payload, fmt.Appendf(nil, `$1[%q,%q]`,
-					formatIdentity(t, p.GetImagePath(nodeA, volume.name)), formatIdentity(t, p.GetImagePath(nodeB, volume.name))))
-			}
-			return payload
-		})
 		claimVolatileFiles(t, p.GetPath(node, "volatile/*"), bootID)
+	}
+	for _, volume := range volumes {
+		p.RecordExtractedImages(volume.name)
 	}
 	return p
 }
@@ -58,37 +50,6 @@ func listFiles(t *testing.T, pattern string) []string {
 	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	return paths
-}
-
-// editEnvelopes replaces the payload of each envelope that starts a block of the files, and keeps its format version.
-func editEnvelopes(t *testing.T, pattern, magic string, edit func(payload []byte) []byte) {
-	for _, path := range listFiles(t, pattern) {
-		content := []byte(pairtest.ReadText(path))
-		for offset := 0; offset < len(content); offset += block.Size {
-			payload, version, err := envelope.Decode(magic, content[offset:])
-			if err != nil {
-				continue
-			}
-			payload = edit(payload)
-			encoded := binary.LittleEndian.AppendUint32([]byte(magic), version)
-			encoded = append(binary.LittleEndian.AppendUint32(encoded, uint32(len(payload))), payload...)
-			encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli)))
-			content = slices.Concat(content[:offset], encoded, content[min(offset+len(encoded), len(content)):])
-		}
-		require.NoError(t, os.WriteFile(path, content, 0o600))
-	}
-}
-
-// formatIdentity returns the identity of the file at path in format 2.
-func formatIdentity(t *testing.T, path string) string {
-	var status unix.Statx_t
-	require.NoError(t, unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status))
-	if status.Mask&unix.STATX_BTIME != 0 {
-		return fmt.Sprintf("inode:%d,birth:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
-	}
-	var fileSystem unix.Statfs_t
-	require.NoError(t, unix.Statfs(path, &fileSystem))
-	return fmt.Sprintf("inode:%d,fsid:%08x%08x", status.Ino, uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]))
 }
 
 // claimVolatileFiles names bootID and the file's inode in the last block of each file.
