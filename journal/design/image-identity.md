@@ -44,3 +44,14 @@ That history restores the witness together with the node's metadata, so a flush 
 
 - The probe of recent writes is deleted. A rollback under a running daemon ([L66](../bugs/L66-rollback-under-running-daemon.md)) is found by a read or within one verify cycle, and no longer usually within a minute.
 - A node that starts while `volumes/` is not mounted records the substitutes that it creates, so the originals then need `accept-image`.
+
+## Results on commit 44feb890
+
+709 sampled cells of the damage matrix pass (`-cells 700 -seed 7311`). Of 12,000 fresh seeds of `TestRandomFaults`, half of them with `-min-storage-faults 3`, three fail.
+The same numbers pass on the parent commit, on which they mean other histories. None of the three replaces an image. They are not fixed.
+
+| Seed | History | Cause |
+|---|---|---|
+| 731002006 | A block is damaged between the resync's read and its write, and is overwritten unkept | The oracle lacks the assumption of [K13](../bugs/K13-overwritten-damage-unreported.md) for a resync's writes |
+| 731005518 | An excluded node resumes after a pause and finishes a write. Its old zeros had equaled the latest content by chance, and the sole node's copy was damaged | The oracle counts that copy as intact |
+| 732004612, with three storage faults | The primary's disk is full, so the repair of a torn block on its restored peer waits for the quarantine. The block is reported, and the pair is in sync without it | [S100](../bugs/S100-large-restore-stops-at-quarantine.md). The seed passes with the wait disabled |
