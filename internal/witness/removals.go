@@ -82,5 +82,6 @@ func (r Removals) Store(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, []byte(content+"\n"), 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	// A member and an operator on one host share the file, and are different users.
+	return renameio.WriteFile(path, []byte(content+"\n"), 0o644, renameio.IgnoreUmask(), renameio.WithTempDir(filepath.Dir(path)))
 }

@@ -17,6 +17,7 @@ A member merges its file with the database five times a second, and before it se
 The gate refuses the pair, so the change of etcd's permissions was deleted. Removals of earlier releases are read from the database at each start.
 
 The hook service runs as root what `/etc/twindisk` names, so the member may write only the subdirectory `removals/`.
+A run of the runbooks under the packaged units found that an operator on a member's host replaced the member's file with one of mode 0600, so that the member could not start. The file now ignores the umask.
 
 ## Keys
 

@@ -123,8 +123,9 @@ func (m *Machine) chooseSwap(now time.Duration) Action {
 	case m.mustDelayExclusion(now):
 	case m.witness.mayRefuseWrites && !faultpoint.IsActive("exclusion-without-write-probe"):
 		return m.probeWitness(now)
-	// After a witness outage the primary gets to swap first, which restarts no VM.
-	case m.IsPrimary() || now > m.witness.recoveredAt+defaultPollInterval:
+	// After a witness outage the primary gets to swap first, which restarts no VM. If it was this node's network
+	// that was down, the primary's silence meanwhile is no evidence.
+	case m.IsPrimary() || now > max(m.witness.recoveredAt+defaultPollInterval, m.witness.regainedAt+m.GetTakeoverTimeout()):
 		m.exclusion, m.session = awaitingPeerLease, nil
 		return m.Next(now)
 	}

@@ -78,6 +78,9 @@ type Witness interface {
 	PublishPosition(record Record, position LogPosition) error
 }
 
+// minNetworkOutage is longer than a single lost request, so that a lossy path to the witness cannot prevent a takeover.
+const minNetworkOutage = 2 * time.Second
+
 // witnessView is what the calls to the witness have shown.
 type witnessView struct {
 	// Snapshot is the result of the latest successful call.
@@ -91,6 +94,8 @@ type witnessView struct {
 	hasAnswered bool
 	// calledAt and answeredAt date the latest call, and recoveredAt the end of the latest outage.
 	calledAt, answeredAt, recoveredAt time.Duration
+	// regainedAt is the end of the latest outage that was longer than minNetworkOutage.
+	regainedAt time.Duration
 	// termAtCall is the term of this node's record at calledAt.
 	termAtCall uint64
 	// snapshotCalledAt is the calledAt of Snapshot.
@@ -107,7 +112,9 @@ type writeTime struct{ writtenAfter, seenAt time.Duration }
 
 func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
 	if err == nil && v.isCurrent && !v.isReachable {
-		v.recoveredAt = now
+		if v.recoveredAt = now; now > v.snapshotCalledAt+minNetworkOutage {
+			v.regainedAt = now
+		}
 	}
 	v.isBusy, v.isCurrent, v.isReachable, v.answeredAt = false, true, err == nil, now
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/connlimit"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/platform/socket"
 )
 
 const (
@@ -50,7 +51,7 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 			return nil, fmt.Errorf("metrics_address %q requires TLS: %w", cfg.MetricsAddress, err)
 		}
 	}
-	listener, err := net.Listen("tcp", cfg.MetricsAddress)
+	listener, err := (&net.ListenConfig{Control: socket.AllowMissingAddress}).Listen(context.Background(), "tcp", cfg.MetricsAddress)
 	if err != nil {
 		return nil, fmt.Errorf("metrics_address: %w", err)
 	}

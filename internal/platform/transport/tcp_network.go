@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -57,7 +58,7 @@ type TCPNetwork struct {
 	goroutines sync.WaitGroup
 }
 
-// Listen binds options.ListenAddress. Connections wait in the backlog until Accept.
+// Listen binds options.ListenAddress, also if the host lacks it. Connections wait in the backlog until Accept.
 func Listen(options Options) (*TCPNetwork, error) {
 	if options.ServerTLS == nil || options.ClientTLS == nil {
 		return nil, errors.New("ServerTLS and ClientTLS are required, also with Plaintext")
@@ -73,7 +74,9 @@ func Listen(options Options) (*TCPNetwork, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve replication address %q: %w", options.ListenAddress, err)
 	}
-	config := net.ListenConfig{Control: setTCPOptions}
+	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(setTCPOptions(network, address, raw), socket.AllowMissingAddress(network, address, raw))
+	}}
 	config.SetMultipathTCP(false) // A multipath socket refuses most TCP options.
 	listener, err := config.Listen(context.Background(), "tcp", address.String())
 	if err != nil {
