@@ -29,8 +29,8 @@ The list of what a rejoin discards came from logs, which may be lost or restored
 
 ## Costs
 
-- A rejoin reads both nodes' data twice: once to list, and once to resync. `rejoin` waits for the first pass. A restart of the daemon repeats it. Its rate on large volumes was not measured.
-- The list includes the blocks that the primary has overwritten since, because content does not show who wrote last.
+- A rejoin reads both nodes' data twice: once to list, and once to resync. `rejoin` waits for the first pass. A restart of the daemon repeats it. One run compared a full volume of 2 GiB in 12 s, with both nodes on one overloaded host.
+- The list includes the blocks that the primary has overwritten since, because content does not show who wrote last. It is read from the divergence reports, so it also has the unrepaired ranges of an earlier comparison, such as the peer's before a second promotion.
 - A promoted node that has lost its catalog needs one `volume adopt` for each image.
 - A block that is damaged on the promoted node needs `repair --accept-loss`, although the peer's copy matches its checksum. The same evidence arises when that checksum is older than the image.
 
@@ -40,6 +40,7 @@ The list of what a rejoin discards came from logs, which may be lost or restored
 - The command waited for service with the helper of other commands, which gives up while requests are refused. It failed on every node that had been without quorum for `io_hold_timeout`.
 - Promoted nodes at first refused each other's record only in the hello. A node that had just yielded still announced its stored record, whose higher term then stopped the winner. One seed in eight of `TestLaterPromotionOutlastsReturnOfWrongNode` showed that. The model stores each record at once, and could not.
 - With the peer merely ignored as a source, a block that lacked an unflushed write passed as torn, and overwrote the peer's intact copy. Such a block now has no good copy.
+- The campaign's `promote-equal-copy` assumed that paused guests have no outstanding write. In one run, 11 unacknowledged writes had reached only the peer, which rightly asked for `rejoin`. The fault now compares the images, and requires no command only if they are equal.
 - The model's first three counterexamples were faults of the model: it selected a history when an overtaken command ended, counted a half-open connection as a resync, and gave the swap's lease to a node that had not adopted its record.
 
 ## Checks

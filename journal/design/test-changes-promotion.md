@@ -40,6 +40,7 @@ See [the rule](forced-promotion.md). *Kept* means that the test now requires the
 | `TestForcedPromotionCompletesHeldRequests` | `TestForcedPromotionFailsHeldRequests`: the node's VMs are fenced |
 | `TestOldPayloadLeavesLaterWriteAfterDetectableRollback`, `TestSupersededPayloadLeavesLaterDiscard`, `TestTornWriteBackIsReplayedAfterRestartWithoutWitness`, `TestLaterPromotionOutlastsReturnOfWrongNode`, `TestOnlyReadsRuleOutOtherServer` | The witness runs during the promotion, and failed reads rule out nothing |
 | `TestDivergedNodeReportsAfterCrash`, `TestRejoinDoesNotBlameTheDisk` | One node writes alone, since equal images need no `rejoin` |
+| `TestImageOutlastsTombstoneThatDeletedNoContent` | Two cases are one, since `Tombstone.IsUnfinished` is gone: such a tombstone never had a name digest |
 | `histories.txt` | `forced-promotion` is reported exactly if the copies differ, and four histories run `repair --accept-loss` before they read the same version |
 
 ## The oracle

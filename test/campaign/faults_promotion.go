@@ -43,7 +43,7 @@ func promoteWrongNodeFirst(p *pair, stale *node) {
 	p.rejoin(stale)
 }
 
-// promoteEqualCopy promotes one node of a pair that has stopped in sync. Its peer must return without a command.
+// promoteEqualCopy promotes one node of a pair that has stopped in sync. An equal peer must return without a command.
 func promoteEqualCopy(p *pair) {
 	p.runStep("drain the guests", p.load.pause)
 	p.stopProcess(&p.witness, syscall.SIGKILL)
@@ -53,6 +53,11 @@ func promoteEqualCopy(p *pair) {
 	promoted := p.drawNode()
 	p.startNodes(promoted)
 	p.forcePromotion(promoted)
+	// The pause does not wait for a session that may be reconnecting, whose outstanding writes can be on one node only.
+	if len(p.listDifferingBlocks()) > 0 {
+		p.rejoin(promoted.peer)
+		return
+	}
 	p.startNodes(promoted.peer)
 	p.waitUntilInSync()
 	p.load.resume()
@@ -101,10 +106,7 @@ func (p *pair) forcePromotion(server *node) {
 // rejoin starts diverged, requires that it lists exactly the blocks in which the images differ, and discards those.
 func (p *pair) rejoin(diverged *node) {
 	p.runStep("drain the guests", p.load.pause)
-	p.runStep("compare the images", func(context.Context) (err error) {
-		p.expected.Discarded, err = p.listDifferingBlocks()
-		return err
-	})
+	p.expected.Discarded = p.listDifferingBlocks()
 	p.startNodes(diverged)
 	p.waitUntil(diverged.name+" has listed its differences", func(ctx context.Context) error {
 		status, err := diverged.admin.GetStatus(ctx)
@@ -119,19 +121,19 @@ func (p *pair) rejoin(diverged *node) {
 	p.runStep("rejoin "+diverged.name, diverged.admin.DiscardLocalWrites)
 }
 
-func (p *pair) listDifferingBlocks() (map[history.Damage]bool, error) {
+func (p *pair) listDifferingBlocks() map[history.Damage]bool {
 	blocks := map[history.Damage]bool{}
 	for _, volume := range p.load.volumes {
-		first, firstErr := os.ReadFile(p.nodes[0].config.ImagePath(volume.name))
-		second, secondErr := os.ReadFile(p.nodes[1].config.ImagePath(volume.name))
-		if err := errors.Join(firstErr, secondErr); err != nil {
-			return nil, err
-		}
-		for offset := 0; offset < min(len(first), len(second)); offset += history.BlockSize {
-			if !bytes.Equal(first[offset:][:history.BlockSize], second[offset:][:history.BlockSize]) {
-				blocks[history.Damage{Volume: volume.name, Node: "none", Offset: int64(offset)}] = true
+		p.runStep("compare the images of "+volume.name, func(context.Context) error {
+			first, firstErr := os.ReadFile(p.nodes[0].config.ImagePath(volume.name))
+			second, secondErr := os.ReadFile(p.nodes[1].config.ImagePath(volume.name))
+			for offset := 0; offset < min(len(first), len(second)); offset += history.BlockSize {
+				if !bytes.Equal(first[offset:][:history.BlockSize], second[offset:][:history.BlockSize]) {
+					blocks[history.Damage{Volume: volume.name, Node: "none", Offset: int64(offset)}] = true
+				}
 			}
-		}
+			return errors.Join(firstErr, secondErr)
+		})
 	}
-	return blocks, nil
+	return blocks
 }

@@ -253,12 +253,11 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
-	entry, found := c.file.FindByID(id)
-	isIncomplete := c.volumes[id] != nil && c.volumes[id].IsIncomplete()
 	tombstone := metadata.Tombstone{ID: id, Generation: generation}
-	tombstone.IsUnfinished = found && (entry.IsUnfinishedOn(c.Self) || entry.IsImporting || isIncomplete)
-	if entry.ReadySize > 0 && !entry.IsImporting {
+	if entry, _ := c.file.FindByID(id); entry.IsFinished() {
+		record, _ := c.Owner.GetRecord()
 		tombstone.NameDigest = metadata.DigestName(entry.Name)
+		tombstone.KeepsImage = record.IsForced && c.volumes[id] != nil && c.volumes[id].IsIncomplete()
 	}
 	return c.commitChange(t, c.file.WithTombstone(tombstone), generation)
 }

@@ -39,9 +39,8 @@ func TestDiscardedChangeDoesNotUndoDeletion(t *testing.T) {
 func TestImageOutlastsTombstoneThatDeletedNoContent(t *testing.T) {
 	entry := Entry{ID: 1, VolumeSpec: newSpec("vm"), ReadySize: volumeSize, Generation: metadata.Generation{Term: 3}}
 	for name, tombstone := range map[string]metadata.Tombstone{
-		"dropped by a merge": {},
-		"unfinished":         {IsUnfinished: true},
-		"superseded":         {KeepsImage: true, NameDigest: metadata.DigestName(entry.Name)},
+		"unfinished, or dropped by a merge": {},
+		"superseded":                        {KeepsImage: true, NameDigest: metadata.DigestName(entry.Name)},
 	} {
 		tombstone.ID, tombstone.Generation = entry.ID, metadata.Generation{Term: 2}
 		merged, err := mergeCatalogs([2]replica{

@@ -163,7 +163,7 @@ func (m merger) isResumableAdoption(merged metadata.Catalog, entry Entry) bool {
 // has deleted the volume's content.
 func (m merger) dropEntry(merged metadata.Catalog, entry Entry) metadata.Catalog {
 	tombstone, isDeleted := merged.FindTombstone(entry.ID)
-	hadNoContent := tombstone.IsUnfinished || tombstone.NameDigest == 0
+	hadNoContent := tombstone.NameDigest == 0
 	switch {
 	case !isDeleted && entry.ReadySize == 0 && !entry.IsBeingAdopted() && !m.record.IsForced:
 		tombstone = metadata.Tombstone{ID: entry.ID, Generation: m.generation}

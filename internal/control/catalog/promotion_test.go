@@ -66,9 +66,7 @@ func TestRejoinKeepsBothImagesOfUnfinishedFirstCopy(t *testing.T) {
 		f.a.requireData("other")
 		f.b.requireData("other")
 		f.b.requireKeptImage(entry)
-		if !isDeleted {
-			f.a.requireKeptImage(entry)
-		}
+		f.a.requireKeptImage(entry)
 	}
 }
 

@@ -56,8 +56,9 @@ func (p *Pair) GetStatus() admin.Status {
 	status.WouldTakeOver, status.Warnings = len(status.Problems) == 0, slices.Concat(status.Warnings, p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
 	status.Divergences, status.UnrepairedDivergences = p.reporter.CountReports()
 	if status.UnrepairedDivergences > 0 {
-		status.Problems = append(status.Problems, fmt.Sprintf(
-			"the copies differ or cannot be compared in %d ranges: see `twindisk verify report`, and check the damaged node's disk", status.UnrepairedDivergences))
+		status.Problems = append(status.Problems, fmt.Sprintf("the copies differ or cannot be compared in %d ranges: "+
+			"see `twindisk verify report`, and check the disk of any node that it names as damaged",
+			status.UnrepairedDivergences))
 	}
 	status.UnacknowledgedDivergences = p.reporter.CountUnacknowledged()
 	status.Warnings = append(status.Warnings, p.reporter.ListUnacknowledgedWarnings()...)

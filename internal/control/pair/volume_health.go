@@ -80,7 +80,7 @@ func (p *Pair) addVolumeFaults(status *admin.Status) {
 		}
 		if v.lacksFirstCopy() {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline, because this node had not finished its first copy: "+
-				"delete the volume, which keeps node %s's image, and import that image or a backup",
+				"delete the volume, which keeps its images, and import node %s's image or a backup",
 				v.entry.Name, p.options.Self.Peer()))
 		}
 		if v.entry.HasNoSource() {

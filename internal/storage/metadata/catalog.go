@@ -92,12 +92,10 @@ type CatalogEntry struct {
 type Tombstone struct {
 	ID         uint64     `json:"id"`
 	Generation Generation `json:"generation"`
-	// KeepsImage means that no operator has deleted the volume, so its image is renamed instead of removed.
+	// KeepsImage means that no operator has deleted the volume's content, so its images are renamed instead of removed.
 	KeepsImage bool `json:"keeps_image,omitzero"`
 	// NameDigest is the DigestName of the volume, or 0 if no VM could attach it.
 	NameDigest uint32 `json:"name,omitzero"`
-	// IsUnfinished means that the deleting node had none of the volume's content.
-	IsUnfinished bool `json:"unfinished,omitzero"`
 }
 
 // DigestName returns a non-zero digest of a volume name. Whole names would not fit the superblock.
