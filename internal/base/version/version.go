@@ -2,22 +2,16 @@
 package version
 
 import (
-	"runtime/debug"
-	"sync"
+	"cmp"
+	_ "embed"
+	"strings"
 )
 
-// linked is set by the Makefile.
+//go:embed VERSION
+var release string
+
+// linked is set by the Makefile. It adds the commit to release.
 var linked string
 
-// Get returns the package's version, or the Go module's for a build without make.
-func Get() string { return findVersion() }
-
-var findVersion = sync.OnceValue(func() string {
-	if linked != "" {
-		return linked
-	}
-	if info, isKnown := debug.ReadBuildInfo(); isKnown {
-		return info.Main.Version
-	}
-	return "unknown"
-})
+// Get returns the release's number, with the commit if make has built the program in a Git checkout.
+func Get() string { return cmp.Or(linked, strings.TrimSpace(release)) }
