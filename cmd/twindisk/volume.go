@@ -1,15 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/imageformat"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/catalog"
 	"twindisk/internal/daemon/config"
@@ -64,7 +67,12 @@ func newVolumeAdoptCommand() *cobra.Command {
 	})
 	addIfNotExistsFlag(cmd, &spec)
 	addPathFlags(cmd, &spec, "the image on node %s")
+	addAnyHeaderFlag(cmd, &spec.AllowsAnyHeader)
 	return cmd
+}
+
+func addAnyHeaderFlag(cmd *cobra.Command, value *bool) {
+	cmd.Flags().BoolVar(value, "allow-any-header", false, "take the image as raw, although it has the header of another format")
 }
 
 func newVolumeAcceptImageCommand() *cobra.Command {
@@ -105,17 +113,17 @@ func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) err
 
 func newVolumeImportCommand() *cobra.Command {
 	var format string
-	var allowsQCOW2Header bool
+	var allowsQCOW2Header, allowsAnyHeader bool
 	cmd := bindLocalNode(&cobra.Command{
-		Use: "import NAME {IMAGE --format raw|qcow2 | NBD-URI}", Short: "Create a volume with the content of an image or an NBD export", Args: cobra.ExactArgs(2),
+		Use: "import NAME {IMAGE --format FORMAT | NBD-URI}", Short: "Create a volume with the content of an image or an NBD export", Args: cobra.ExactArgs(2),
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
 		if format == "" && !importer.IsNBDURI(arguments[1]) {
 			return errors.New(`required flag "format" not set: the format of an image is never guessed`)
 		}
 		createBar, copyBar, compareBar := newLoggedProgressBar(cmd, "initializing"), newLoggedProgressBar(cmd, "copying"), newLoggedProgressBar(cmd, "comparing")
 		err := importer.Import(cmd.Context(), node, importer.Options{
-			Name: arguments[0], Source: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
-			NBDSocketPath: node.config.NBDSocketPath(), AllowsQCOW2Header: allowsQCOW2Header,
+			Name: arguments[0], Source: arguments[1], Format: imageformat.Format(format), Provisioning: getProvisioning(cmd),
+			NBDSocketPath: node.config.NBDSocketPath(), AllowsQCOW2Header: allowsQCOW2Header, AllowsAnyHeader: allowsAnyHeader,
 			OnCreateProgress: createBar.update, OnCopyProgress: copyBar.update, OnCompareProgress: compareBar.update,
 		})
 		for _, bar := range []*progressBar{createBar, copyBar, compareBar} {
@@ -126,9 +134,14 @@ func newVolumeImportCommand() *cobra.Command {
 		}
 		return printVolume(cmd, node, arguments[0])
 	})
-	cmd.Flags().StringVar(&format, "format", "", "the `FORMAT` of IMAGE: raw or qcow2")
+	var formatNames []string
+	for _, format := range importer.Formats {
+		formatNames = append(formatNames, string(format))
+	}
+	cmd.Flags().StringVar(&format, "format", "", "the `FORMAT` of IMAGE: "+strings.Join(formatNames, ", ")+"; vhd means vpc")
+	addAnyHeaderFlag(cmd, &allowsAnyHeader)
 	cmd.Flags().BoolVar(&allowsQCOW2Header, "allow-qcow2-header", false, "copy a raw IMAGE as it is, although it starts with a qcow2 header")
-	completeFlag(cmd, "format", string(importer.Raw), string(importer.QCOW2))
+	completeFlag(cmd, "format", formatNames...)
 	addSparseFlag(cmd)
 	return cmd
 }
@@ -152,20 +165,39 @@ func newVolumeListCommand() *cobra.Command {
 	})
 }
 
+// resizeTarget is a size, or with a plus sign an increment.
+type resizeTarget struct {
+	byteSize
+	isIncrement bool
+}
+
+func (r *resizeTarget) Set(text string) error {
+	r.isIncrement = strings.HasPrefix(strings.TrimSpace(text), "+")
+	return r.byteSize.Set(text)
+}
+
 func newVolumeResizeCommand() *cobra.Command {
-	var size byteSize
+	var target resizeTarget
 	cmd := bindLocalNode(&cobra.Command{
-		Use: "resize NAME --size SIZE", Short: "Grow a volume, also while a guest uses it", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
+		Use: "resize NAME --size [+]SIZE", Short: "Grow a volume, also while a guest uses it", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		size := int64(target.byteSize)
+		if target.isIncrement {
+			volume, err := node.findVolume(cmd.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			size += cmp.Or(volume.ReadySize, volume.Size) // So a repetition finishes an interrupted growth.
+		}
 		bar := newProgressBar(cmd, "initializing")
-		err := node.ResizeVolume(cmd.Context(), arguments[0], int64(size), bar.update)
+		err := node.ResizeVolume(cmd.Context(), arguments[0], size, bar.update)
 		bar.clear()
 		if err != nil {
 			return err
 		}
 		return printVolume(cmd, node, arguments[0])
 	})
-	cmd.Flags().Var(&size, "size", "the new size, such as 200G; units are binary")
+	cmd.Flags().Var(&target, "size", "the new size, such as 200G, or an increment, such as +10G; units are binary")
 	requireFlag(cmd, "size")
 	return cmd
 }

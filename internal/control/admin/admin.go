@@ -182,6 +182,8 @@ type VolumeSpec struct {
 	IsImporting bool `json:"is_importing,omitzero"`
 	// IfNotExists makes the creation succeed if a volume with this spec exists. It is never stored.
 	IfNotExists bool `json:"if_not_exists,omitzero"`
+	// AllowsAnyHeader lets an adopted image have the header of another format than raw. It is never stored.
+	AllowsAnyHeader bool `json:"allows_any_header,omitzero"`
 }
 
 // Volume describes an existing volume.

@@ -19,8 +19,8 @@ import (
 
 // Create adds a volume that guests do not see until MarkReady, or returns the one whose creation it repeats.
 func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
-	ifNotExists := spec.IfNotExists
-	spec.IfNotExists = false
+	ifNotExists, allowsAnyHeader := spec.IfNotExists, spec.AllowsAnyHeader
+	spec.IfNotExists, spec.AllowsAnyHeader = false, false
 	if existing, found := c.file.Find(spec.Name); found {
 		if existing.IsImporting {
 			return existing, newImportError(spec.Name)
@@ -42,7 +42,7 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 			return existing, err
 		}
 	}
-	entry, err := c.planVolume(t, spec)
+	entry, err := c.planVolume(t, spec, allowsAnyHeader)
 	if err != nil {
 		return entry, err
 	}
@@ -69,7 +69,7 @@ func (c *Catalog) checkMayFinish(entry Entry) error {
 }
 
 // planVolume checks spec, and measures the image of an adoption.
-func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
+func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec, allowsAnyHeader bool) (Entry, error) {
 	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, CreationTerm: c.Owner.GetTerm(), Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
 	entry.HasDigestSerial = c.file.NeedsDigestSerial(entry)
 	record, _ := c.Owner.GetRecord()
@@ -95,7 +95,13 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error)
 		entry.OriginToken = info.ChangeToken
 	}
 	if err == nil && (!errors.Is(statErr, fs.ErrNotExist) || spec.Paths[c.Self] != "") {
-		err = c.readImage(t, path, func(_ store.File, size int64) error { entry.Size = size; return nil })
+		err = c.readImage(t, path, func(file store.File, size int64) error {
+			entry.Size = size
+			if allowsAnyHeader {
+				return nil
+			}
+			return checkRawImage(t, path, file, size)
+		})
 	}
 	if err != nil {
 		return entry, err

@@ -1,4 +1,4 @@
-// Package importer copies a raw or qcow2 image, or an NBD export, into a new volume, with qemu-img over NBD.
+// Package importer copies a disk image, or an NBD export, into a new volume, with qemu-img over NBD.
 //
 // The volume has IsImporting from its creation until its content is durable. Its catalog entry stores that through crashes and failovers.
 package importer
@@ -18,29 +18,30 @@ import (
 	"syscall"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/imageformat"
 	"twindisk/internal/control/admin"
 )
 
-const (
-	// leakedClustersExitCode is the result of qemu-img check for an image that only wastes space.
-	leakedClustersExitCode = 3
-	// maxOutputBytes bounds the end of a tool's output that an error quotes.
-	maxOutputBytes = 400
-)
+// maxOutputBytes bounds the end of a tool's output that an error quotes.
+const maxOutputBytes = 400
 
 // Options describes an import.
 type Options struct {
 	Name string
 	// Source is the path of an image or an NBD URI. Only an image needs a Format.
 	Source       string
-	Format       Format
+	Format       imageformat.Format
 	Provisioning admin.Provisioning
 	// NBDSocketPath is the primary's socket. Its directory also holds the import's lock file.
 	NBDSocketPath string
 	// These follow the creation of the volume, the copy, and the comparison with the source. The last two may be nil.
 	OnCreateProgress, OnCopyProgress, OnCompareProgress func(admin.Progress)
-	// AllowsQCOW2Header lets a raw Source start as a qcow2 image does.
-	AllowsQCOW2Header bool
+	// AllowsQCOW2Header lets a raw Source have the header of a qcow2 image, and AllowsAnyHeader that of any format.
+	AllowsQCOW2Header, AllowsAnyHeader bool
+}
+
+func (o Options) allowsHeader(format imageformat.Format) bool {
+	return o.AllowsAnyHeader || o.AllowsQCOW2Header && format == imageformat.QCOW2
 }
 
 // IsUnfinished reports that an import into the volume called name is running or was interrupted.
@@ -63,10 +64,10 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	if image.size == 0 {
 		return fmt.Errorf("%s is empty", options.Source)
 	}
-	if image.hasUnexpectedHeader && !options.AllowsQCOW2Header {
-		return fmt.Errorf("%s starts with a qcow2 header: use --format qcow2 if it is a qcow2 image, or add --allow-qcow2-header if it is a guest's raw disk", options.Source)
+	if container := image.unexpectedContainer; container != nil && !options.allowsHeader(container.Format) {
+		return container.Refuse(options.Source)
 	}
-	if err := checkIntegrity(ctx, image); err != nil {
+	if err := image.checkIntegrity(ctx); err != nil {
 		return fmt.Errorf("%s is truncated or damaged: copy it again, or repair a copy with `qemu-img check -r all`: %w", options.Source, err)
 	}
 	if _, err := service.GetStatus(ctx); err != nil { // A node that is down may have no run directory for the lock.
@@ -161,18 +162,6 @@ func compareImage(ctx context.Context, image *source, exportName string, options
 	return err
 }
 
-// checkIntegrity checks a qcow2 image's tables. qemu-img convert reads clusters beyond the end of the file as zeros.
-func checkIntegrity(ctx context.Context, image *source) error {
-	if image.format != QCOW2 {
-		return nil
-	}
-	err := runTool(ctx, image, nil, "qemu-img", "check", image.name)
-	if exit, isExit := errors.AsType[*exec.ExitError](err); err == nil || isExit && exit.ExitCode() == leakedClustersExitCode {
-		return image.header.checkLength(image.file, image.fileSize)
-	}
-	return err
-}
-
 // lockVolume excludes other imports of the same name until the result is closed.
 func lockVolume(options Options) (*os.File, error) {
 	path := filepath.Join(filepath.Dir(options.NBDSocketPath), "import-"+url.PathEscape(options.Name)+".lock")
@@ -194,7 +183,7 @@ func formatTargetName(exportName string, options Options) string {
 
 // formatImageName uses QEMU's json: syntax, in which no character of a path is special.
 func formatImageName(options map[string]any) string {
-	text, _ := json.Marshal(options) // The values are strings, maps and nil.
+	text, _ := json.Marshal(options) // The values are strings, numbers, maps and nil.
 	return "json:" + string(text)
 }
 

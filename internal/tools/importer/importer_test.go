@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/base/imageformat"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/rpc/rpctest"
 	"twindisk/internal/tools/guest/qemutest"
@@ -32,7 +33,7 @@ func newFixture(t *testing.T) fixture {
 	daemon := qemutest.NewDaemon(t, images)
 	daemon.Start()
 	f := fixture{&rpctest.Service{Status: admin.Status{Serving: true}}, Options{
-		Name: "vm00", Format: Raw, Provisioning: admin.Sparse,
+		Name: "vm00", Format: imageformat.Raw, Provisioning: admin.Sparse,
 		Source: filepath.Join(t.TempDir(), `a,b:"c" d.raw`), NBDSocketPath: filepath.Join(daemon.Directory, "nbd.sock"),
 	}, images[0]}
 	require.NoError(t, os.WriteFile(f.options.Source, content, 0o600))
@@ -52,7 +53,7 @@ func (f fixture) requireContent(t *testing.T, expected []byte) {
 }
 
 func TestImportIsRepeatableAndNeverOverwrites(t *testing.T) {
-	for _, format := range []Format{Raw, QCOW2} {
+	for _, format := range []imageformat.Format{imageformat.Raw, imageformat.QCOW2} {
 		f := newFixture(t)
 		options := f.options
 		options.Format, options.Source = format, f.options.Source+".copy"
@@ -87,7 +88,7 @@ func TestFailedCopyStaysUnfinishedUntilRepeated(t *testing.T) {
 func TestTruncatedImageIsRefused(t *testing.T) {
 	f := newFixture(t)
 	options := f.options
-	options.Format, options.Source = QCOW2, f.options.Source+".qcow2"
+	options.Format, options.Source = imageformat.QCOW2, f.options.Source+".qcow2"
 	runQEMUImg(t, "convert", "-f", "raw", "-O", "qcow2", f.options.Source, options.Source)
 	info, err := os.Stat(options.Source)
 	require.NoError(t, err)
@@ -112,12 +113,12 @@ func TestImageCannotReadOtherFiles(t *testing.T) {
 		otherPath := filepath.Join(t.TempDir(), "other")
 		require.NoError(t, os.WriteFile(otherPath, content, 0o600))
 		runQEMUImg(t, "create", "-f", "qcow2", "-o", option+otherPath, f.options.Source, "1M")
-		f.options.Format = QCOW2
+		f.options.Format = imageformat.QCOW2
 		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "backing file or an external data file")
 		require.Empty(t, f.service.ListCalls())
 
-		f.options.Format = Raw // The header is then only data.
-		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "starts with a qcow2 header")
+		f.options.Format = imageformat.Raw // The header is then only data.
+		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "has a qcow2 header")
 		require.Empty(t, f.service.ListCalls())
 		f.options.AllowsQCOW2Header = true
 		require.NoError(t, Import(t.Context(), f.service, f.options))
@@ -191,11 +192,11 @@ func TestParseNBDURI(t *testing.T) {
 func TestInvalidSourceIsRefused(t *testing.T) {
 	f := newFixture(t)
 	for expected, options := range map[string]Options{
-		"not a qcow2 image":      {Source: f.options.Source, Format: QCOW2},
-		"raw or qcow2":           {Source: f.options.Source, Format: "vmdk"},
-		"read as raw":            {Source: "nbd+unix:///vm00?socket=" + f.options.NBDSocketPath, Format: QCOW2},
+		"not a qcow2 image":      {Source: f.options.Source, Format: imageformat.QCOW2},
+		"must be one of":         {Source: f.options.Source, Format: "vvfat"},
+		"read as raw":            {Source: "nbd+unix:///vm00?socket=" + f.options.NBDSocketPath, Format: imageformat.QCOW2},
 		"open nbd+unix:///other": {Source: "nbd+unix:///other?socket=" + f.options.NBDSocketPath},
-		"not a regular file":     {Source: t.TempDir(), Format: Raw},
+		"not a regular file":     {Source: t.TempDir(), Format: imageformat.Raw},
 	} {
 		require.ErrorContains(t, Import(t.Context(), f.service, options), expected)
 	}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"twindisk/internal/base/imageformat"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -40,7 +42,7 @@ func TestFileThatChangesDespiteItsLeaseLeavesTheImportUnfinished(t *testing.T) {
 func TestCompressedClusterMayEndWithinASector(t *testing.T) {
 	for _, compression := range []string{"zlib", "zstd"} {
 		f := newFixture(t)
-		f.options.Format = QCOW2
+		f.options.Format = imageformat.QCOW2
 		runQEMUImg(t, "create", "-f", "qcow2", "-o", "compression_type="+compression, f.options.Source, "1M")
 		require.NoError(t, exec.Command("qemu-io", "-f", "qcow2", "-c", "write -c -P 7 0 64k", f.options.Source).Run())
 		whole, err := os.ReadFile(f.options.Source)
@@ -74,7 +76,7 @@ func TestQCOW2ImageThatLacksPartOfItsLastClusterIsRefused(t *testing.T) {
 			f := newFixture(t)
 			require.NoError(t, os.WriteFile(f.options.Source, data, 0o600))
 			options := f.options
-			options.Format, options.Source = QCOW2, f.options.Source+".qcow2"
+			options.Format, options.Source = imageformat.QCOW2, f.options.Source+".qcow2"
 			runQEMUImg(t, append(append([]string{"convert", "-f", "raw", "-O", "qcow2"}, strings.Fields(flags)...), f.options.Source, options.Source)...)
 			whole, err := os.ReadFile(options.Source)
 			require.NoError(t, err)
@@ -93,7 +95,7 @@ func TestQCOW2ImageThatLacksPartOfItsLastClusterIsRefused(t *testing.T) {
 // The file of an empty image ends within its L1 table's cluster.
 func TestEmptyQCOW2ImageIsImported(t *testing.T) {
 	f := newFixture(t)
-	f.options.Format = QCOW2
+	f.options.Format = imageformat.QCOW2
 	runQEMUImg(t, "create", "-f", "qcow2", f.options.Source, "1M")
 	require.NoError(t, Import(t.Context(), f.service, f.options))
 	f.requireContent(t, nil)

@@ -1,15 +1,17 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
+	"os"
 	"regexp"
 	"strings"
+
+	"twindisk/internal/base/imageformat"
 )
 
 const defaultNBDPort = "10809"
@@ -20,29 +22,49 @@ var nbdSchemePattern = regexp.MustCompile(`^nbds?(\+[a-z]+)?://`)
 func IsNBDURI(text string) bool { return nbdSchemePattern.MatchString(text) }
 
 // openNBDSource asks the server for the size of the export.
-func openNBDSource(ctx context.Context, uri string, format Format) (*source, error) {
-	if format != "" && format != Raw {
+func openNBDSource(ctx context.Context, uri string, format imageformat.Format) (*source, error) {
+	if format != "" && format != imageformat.Raw {
 		return nil, fmt.Errorf("an NBD export is read as raw, got format %q: serve a qcow2 image with `qemu-nbd --format qcow2`", format)
 	}
 	options, err := parseNBDURI(uri)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", uri, err)
 	}
-	s := &source{format: Raw, name: formatImageName(map[string]any{"driver": Raw, "file": options})}
-	var output bytes.Buffer
-	if err := runTool(ctx, s, &output, "qemu-img", "info", "--output=json", s.name); err != nil {
+	s := &source{format: imageformat.Raw, name: formatImageName(map[string]any{"driver": imageformat.Raw, "file": options})}
+	if err := s.readInfo(ctx); err != nil {
 		return nil, fmt.Errorf("open %s: %w", uri, err)
 	}
-	var info struct {
-		Size int64 `json:"virtual-size"`
+	if s.size == 0 {
+		return s, nil
 	}
-	if err := json.Unmarshal(output.Bytes(), &info); err != nil {
-		return nil, fmt.Errorf("decode the output of qemu-img info: %w", err)
+	head, headErr := s.readSample(ctx, options, 0)
+	tail, tailErr := s.readSample(ctx, options, s.size-imageformat.SampleSize)
+	if err := cmp.Or(headErr, tailErr); err != nil {
+		return nil, fmt.Errorf("read %s: %w", uri, err)
 	}
-	if s.size = info.Size; s.size > maxImageSize {
-		return nil, fmt.Errorf("%s claims %d bytes, more than any volume holds", uri, s.size)
-	}
+	s.detectContainer(head, tail)
 	return s, nil
+}
+
+// readSample returns imageformat.SampleSize bytes of an export, whose size QEMU rounds up to a multiple of that.
+func (s *source) readSample(ctx context.Context, nbdOptions map[string]any, offset int64) ([]byte, error) {
+	file, err := os.CreateTemp("", "twindisk-import")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	name := formatImageName(map[string]any{
+		"driver": imageformat.Raw, "offset": offset, "size": imageformat.SampleSize, "file": nbdOptions,
+	})
+	target := formatImageName(map[string]any{"driver": imageformat.Raw, "file": map[string]string{"filename": file.Name()}})
+	if err := file.Truncate(imageformat.SampleSize); err != nil {
+		return nil, err
+	}
+	if err := runTool(ctx, s, nil, "qemu-img", "convert", "-n", "-O", "raw", name, target); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(file)
 }
 
 // parseNBDURI returns the options of QEMU's NBD driver.

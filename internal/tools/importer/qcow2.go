@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	qcow2Magic           = "QFI\xfb"
 	qcow2ExternalDataBit = 1 << 2
 	// qcow2ZstdBit marks a compression other than deflate. The only one is zstd.
 	qcow2ZstdBit       = 1 << 3
@@ -39,6 +38,21 @@ type qcow2Header struct {
 	L1Offset             uint64
 	_                    [24]byte
 	IncompatibleFeatures uint64
+}
+
+// read decodes head, and refuses an image whose opening would open another file or ask for a key.
+func (h *qcow2Header) read(head []byte) error {
+	switch _, err := binary.Decode(head, binary.BigEndian, h); {
+	case err != nil:
+		return err
+	case h.Version != 2 && h.Version != 3:
+		return fmt.Errorf("not a qcow2 image of version 2 or 3: its version is %d", h.Version)
+	case h.BackingFileOffset != 0 || h.hasFeature(qcow2ExternalDataBit):
+		return errExternalData
+	case h.EncryptionMethod != 0:
+		return errEncrypted
+	}
+	return nil
 }
 
 func (h *qcow2Header) hasFeature(bit uint64) bool {
@@ -70,7 +84,7 @@ func (h *qcow2Header) checkLength(file io.ReaderAt, fileSize int64) error {
 			start, end := h.findCluster(l2Table[:wordsPerEntry], h.Size-diskOffset)
 			// Compressed data may end anywhere in its last sector.
 			if end > fileSize && (l2Table[0]&qcow2CompressedBit == 0 || !h.canDecompress(io.NewSectionReader(file, start, end-start))) {
-				return fmt.Errorf("the data at offset %d of the disk lies beyond the file's %d bytes", diskOffset, fileSize)
+				return newTruncationError(int64(diskOffset), fileSize)
 			}
 		}
 	}

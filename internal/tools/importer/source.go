@@ -1,26 +1,28 @@
 package importer
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+
+	"twindisk/internal/base/imageformat"
 
 	"golang.org/x/sys/unix"
 )
 
-// Format is the format of a source image. It is never probed: a guest can
-// write a qcow2 header that names a host file into its own raw disk.
-type Format string
+// Formats lists the formats of a source image. The caller names one, because a guest can
+// write a header that refers to a host file into its own raw disk.
+var Formats = []imageformat.Format{
+	imageformat.Raw, imageformat.QCOW2, imageformat.VMDK, imageformat.VHDX, imageformat.VHD, imageformat.VDI,
+	imageformat.QCOW, imageformat.QED, imageformat.Parallels,
+}
 
-// The supported formats.
-const (
-	Raw   Format = "raw"
-	QCOW2 Format = "qcow2"
-)
+var formatsWithBackingFile = []imageformat.Format{imageformat.QCOW2, imageformat.VMDK, imageformat.QCOW, imageformat.QED}
 
 // maxImageSize only keeps arithmetic on sizes from overflowing. The node has the real limit.
 const maxImageSize = 1 << 60
@@ -30,34 +32,35 @@ type source struct {
 	// file is nil for an NBD export.
 	file *os.File
 	// name selects the image for qemu-img.
-	name   string
-	format Format
-	// header is that of a qcow2 image.
-	header qcow2Header
+	name        string
+	format      imageformat.Format
+	qcow2Header qcow2Header
 	// size is the size of the disk that the image holds.
 	size int64
 	// fileSize is the length that file had when it was opened.
 	fileSize int64
-	// hasUnexpectedHeader reports a raw image that starts as a qcow2 image does.
-	hasUnexpectedHeader bool
+	// unexpectedContainer is set if a raw image has the header of another format.
+	unexpectedContainer *imageformat.Container
 }
 
-func openSource(ctx context.Context, path string, format Format) (*source, error) {
+func openSource(ctx context.Context, path string, format imageformat.Format) (*source, error) {
 	if IsNBDURI(path) {
 		return openNBDSource(ctx, path, format)
 	}
-	if format != Raw && format != QCOW2 {
-		return nil, fmt.Errorf("the format must be raw or qcow2, got %q", format)
+	if format == "vhd" {
+		format = imageformat.VHD // qemu-img calls it vpc, but its files end in .vhd.
+	}
+	if !slices.Contains(Formats, format) {
+		return nil, fmt.Errorf("the format must be one of %v, got %q", Formats, format)
 	}
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // A FIFO must not block the open.
 	if err != nil {
 		return nil, err
 	}
 	s := &source{file: file, format: format}
-	if err := s.inspect(); err != nil {
+	if err := s.inspect(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
-	s.name = s.formatFileName()
 	return s, nil
 }
 
@@ -67,7 +70,7 @@ func (s *source) close() {
 	}
 }
 
-func (s *source) inspect() error {
+func (s *source) inspect(ctx context.Context) error {
 	info, err := s.file.Stat()
 	if err != nil {
 		return err
@@ -83,28 +86,42 @@ func (s *source) inspect() error {
 	if s.fileSize, err = s.file.Seek(0, io.SeekEnd); err != nil {
 		return err
 	}
-	if s.format == Raw {
-		var magic [len(qcow2Magic)]byte
-		_, _ = s.file.ReadAt(magic[:], 0) // A shorter image has no header, and the copy reports a read error.
-		s.hasUnexpectedHeader = string(magic[:]) == qcow2Magic
+	head := make([]byte, min(s.fileSize, imageformat.SampleSize))
+	tail := make([]byte, len(head))
+	_, headErr := s.file.ReadAt(head, 0)
+	_, tailErr := s.file.ReadAt(tail, s.fileSize-int64(len(tail)))
+	if err := cmp.Or(headErr, tailErr); err != nil {
+		return err
+	}
+	driver := "file"
+	if !info.Mode().IsRegular() {
+		driver = "host_device"
+	}
+	// Each tool gets the file as descriptor 3.
+	options := map[string]any{"driver": s.format, "file": map[string]string{"driver": driver, "filename": "/proc/self/fd/3"}}
+	s.name = formatImageName(options)
+	if s.format == imageformat.Raw {
 		s.size = s.fileSize
+		s.detectContainer(head, tail)
 		return nil
 	}
-	header := &s.header
-	switch err := binary.Read(io.NewSectionReader(s.file, 0, s.fileSize), binary.BigEndian, header); {
-	case err != nil:
-		return fmt.Errorf("read the qcow2 header: %w", err)
-	case string(header.Magic[:]) != qcow2Magic || header.Version != 2 && header.Version != 3:
-		return errors.New("not a qcow2 image of version 2 or 3")
-	case header.BackingFileOffset != 0, header.hasFeature(qcow2ExternalDataBit):
-		return errors.New("the image has a backing file or an external data file, which could be any file of this host; if you trust it, flatten it with qemu-img convert first")
-	case header.EncryptionMethod != 0:
-		return errors.New("the image is encrypted: decrypt it with qemu-img convert first")
-	case header.Size > maxImageSize:
-		return fmt.Errorf("the image claims %d bytes, more than any volume holds", header.Size)
+	if err := s.checkHeader(head, tail); err != nil {
+		return err
 	}
-	s.size = int64(header.Size)
+	if err := s.readInfo(ctx); err != nil {
+		return err
+	}
+	if slices.Contains(formatsWithBackingFile, s.format) {
+		options["backing"] = nil // Another host may change the header meanwhile.
+		s.name = formatImageName(options)
+	}
 	return nil
+}
+
+func (s *source) detectContainer(head, tail []byte) {
+	if container, isRecognized := imageformat.Detect(head, tail); isRecognized {
+		s.unexpectedContainer = &container
+	}
 }
 
 // dropCache makes the next reading see what another host has written.
@@ -125,17 +142,4 @@ func (s *source) checkFileSize() error {
 		return fmt.Errorf("its length was %d bytes, and is now %d", s.fileSize, fileSize)
 	}
 	return err
-}
-
-// formatFileName returns the image's name for a qemu-img that has the file as descriptor 3.
-func (s *source) formatFileName() string {
-	driver := "file"
-	if info, err := s.file.Stat(); err == nil && !info.Mode().IsRegular() {
-		driver = "host_device"
-	}
-	options := map[string]any{"driver": s.format, "file": map[string]string{"driver": driver, "filename": "/proc/self/fd/3"}}
-	if s.format == QCOW2 {
-		options["backing"] = nil
-	}
-	return formatImageName(options)
 }
