@@ -140,7 +140,7 @@ func (c *client) getUsage(g *grant) token.Usage {
 	switch {
 	case g.State == opening && (c.Kind == ReconnectingTool || c.Kind == PlainTool):
 		return token.Joining
-	case g.State == opening || c.isLostVM(): // A lost VM keeps its other volumes until it has exited.
+	case g.State == opening || c.mustBeKilled(): // A lost VM keeps its other volumes for as long as it can run.
 		return token.Pending
 	case g.State == held && c.Kind == uri && g.sessionCount == 0:
 		return token.Idle

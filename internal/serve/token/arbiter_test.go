@@ -77,7 +77,10 @@ func isNeverAbandoned() bool { return false }
 
 func TestSaveFlushesBeforeItStores(t *testing.T) {
 	f := newFixture(t, Attachment{Token: own, Holder: RunningVM})
+	f.device.SetBufferLimit(0)
 	result := f.startCall(Save, isNeverAbandoned, Grant{Token: own, SaveID: current})
+	require.Empty(t, f.events)
+	f.runTask(func(*task.Task) { f.device.SetBufferLimit(1) })
 	require.Equal(t, []Grant{{Token: own, SaveID: current, Size: 1 << 20}}, result.Grants)
 	require.Equal(t, []string{"flush", "store"}, f.events)
 }

@@ -141,12 +141,17 @@ func (g *Gate) flushDevice(t *task.Task) error {
 		return block.ErrNotPrimary
 	}
 	flush := &block.Request{Op: block.OpFlush, BypassesPool: true}
-	device.Admit(flush)
-	defer device.Release(flush)
+	t.Await(func(resume func()) {
+		flush.OnAdmit = func() { g.scheduler.Defer(resume) } // A snapshot's creation delays even this request.
+		if device.Admit(flush) {
+			resume()
+		}
+	})
 	t.Await(func(resume func()) {
 		flush.OnDone = resume
 		device.Submit(flush)
 	})
+	device.Release(flush)
 	return flush.Err
 }
 
