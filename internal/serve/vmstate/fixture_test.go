@@ -31,6 +31,7 @@ func TestMain(m *testing.M) {
 type fixture struct {
 	t               *testing.T
 	directory, path string
+	handler         Handler
 	server          *Server
 	store           *fdstore.Store
 	// calls receives "METHOD PID" at the start of each call.
@@ -50,6 +51,7 @@ func newFixture(t *testing.T) *fixture {
 		t: t, directory: directory, path: filepath.Join(directory, "a,b c;%.sock"), calls: make(chan string, 100),
 		savedPayload: []byte("payload"), overrides: map[string]func(context.Context) error{},
 	}
+	f.handler = f
 	f.startDaemon()
 	t.Cleanup(func() {
 		f.stopDaemon()
@@ -62,7 +64,7 @@ func (f *fixture) startDaemon() {
 	logger := slog.New(slog.NewTextHandler(f.t.Output(), nil))
 	f.store = fdstore.Open(filepath.Join(f.directory, "store.sock"), logger)
 	var err error
-	f.server, err = Listen(f.path, f, f.store, logger)
+	f.server, err = Listen(f.path, f.handler, f.store, logger)
 	require.NoError(f.t, err)
 }
 

@@ -96,13 +96,17 @@ func (f *fixture) startSave(v *vm) {
 	v.execute("migrate", map[string]any{"uri": "exec:cd " + f.directory + " && cat >save.new && mv save.new save"})
 }
 
-// finishSave ends v.
-func (f *fixture) finishSave(v *vm) {
+func (f *fixture) waitForSave(v *vm) {
 	v.waitForStatus("query-migrate", "completed")
 	require.Eventually(f.t, func() bool {
 		_, err := os.Stat(filepath.Join(f.directory, "save"))
 		return err == nil
 	}, waitTimeout, 10*time.Millisecond)
+}
+
+// finishSave ends v.
+func (f *fixture) finishSave(v *vm) {
+	f.waitForSave(v)
 	require.NoError(f.t, v.command.Process.Kill())
 	f.requireCalls(v.pid, "Disconnect")
 }
