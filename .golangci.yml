@@ -91,8 +91,6 @@ linters:
             - twindisk/internal/control
             - twindisk/internal/serve
             - twindisk/internal/witness
-            # Exceptions. Remove each with its last import, and add none.
-            - twindisk/internal/daemon/config
         daemon:
           files: ["**/internal/daemon/**", "!$test"]
           list-mode: lax

@@ -16,8 +16,8 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
-	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/witness/setup"
 )
 
 // Client is one pair's connection to the witness. Any goroutine may use it.
@@ -50,7 +50,7 @@ func (s *storedSnapshot) matches(expected membership.Snapshot) bool {
 var _ membership.Witness = (*Client)(nil)
 
 // Dial returns a client for pair. It checks the credentials' files, and connects at the first call.
-func Dial(settings config.WitnessClient, pair string) (*Client, error) {
+func Dial(settings setup.Client, pair string) (*Client, error) {
 	if err := pki.ValidatePairName(pair); err != nil {
 		return nil, err
 	}

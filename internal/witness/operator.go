@@ -15,8 +15,8 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/membership"
-	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/witness/setup"
 )
 
 // silenceCheckInterval is how often CheckSilence confirms that the witness could store a report.
@@ -44,7 +44,7 @@ type PairEntry struct {
 }
 
 // DialOperator returns an Operator that connects at its first call.
-func DialOperator(settings config.WitnessClient) (*Operator, error) {
+func DialOperator(settings setup.Client) (*Operator, error) {
 	pool, err := newMemberPool(settings)
 	if err != nil {
 		return nil, err

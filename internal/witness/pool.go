@@ -19,9 +19,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/dialer"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/witness/setup"
 )
 
 const (
@@ -64,7 +64,7 @@ type memberPool struct {
 	preferred atomic.Int32
 }
 
-func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
+func newMemberPool(settings setup.Client) (*memberPool, error) {
 	if len(settings.Endpoints) == 0 {
 		return nil, errors.New("witness.endpoints is empty")
 	}

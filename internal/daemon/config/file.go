@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -102,7 +101,7 @@ func countNestingCharacters(text string) (count int) {
 
 // Save atomically writes a Node, Witness or Fleet to path. It leaves out zero
 // values, which then load as their defaults.
-func Save(path string, content document) error {
+func Save(path string, content any) error {
 	var text bytes.Buffer
 	encoder := toml.NewEncoder(&text)
 	encoder.Indent = ""
@@ -135,7 +134,7 @@ func convertTablesToDottedKeys(text string) []byte {
 }
 
 // Create is Save, except that it keeps an existing file.
-func Create(path string, content document) error {
+func Create(path string, content any) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -166,16 +165,6 @@ func checkFiles(table string, files pki.Files) error {
 		return fmt.Errorf("%[1]s.ca, %[1]s.certificate and %[1]s.key must all be set", table)
 	}
 	return nil
-}
-
-// GetBindAddress returns the address that a server binds to be reached at address. An IP address is bound
-// as it is. A host name binds all interfaces, because Debian resolves a host's own name to 127.0.1.1.
-func GetBindAddress(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
-		host = net.IPv4zero.String()
-	}
-	return net.JoinHostPort(host, port)
 }
 
 // checkAddress accepts HOST:PORT. Only a listening address may have an empty host.

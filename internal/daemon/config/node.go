@@ -167,7 +167,7 @@ func (n *Node) Validate() error {
 		checkHook("on_quorum", n.OnQuorum),
 		checkHook("on_divergence", n.OnDivergence),
 		checkFiles("tls", n.TLS),
-		n.Witness.validate(),
+		validateWitnessClient(n.Witness),
 	}
 	if n.Witness.TLS != (pki.Files{}) && n.Witness.TLS != n.TLS {
 		problems = append(problems, errors.New("witness.tls must be unset, because external etcd clusters are not supported: "+

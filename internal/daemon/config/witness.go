@@ -1,16 +1,14 @@
 package config
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/witness/setup"
 )
 
 // The default directories of a witness member. They differ from a node's, so that one host can run both.
@@ -19,23 +17,17 @@ const (
 	DefaultWitnessRunDirectory  = "/run/twindisk-witness"
 )
 
-// WitnessClient says how to reach the witness.
-type WitnessClient struct {
-	// Endpoints holds each member as HOST:PORT or https://HOST:PORT.
-	Endpoints []string  `toml:"endpoints"`
-	TLS       pki.Files `toml:"tls,omitempty"`
-}
+// The settings that the witness's packages take.
+type (
+	WitnessClient = setup.Client
+	Member        = setup.Member
+	Witness       = setup.Server
+)
 
-// ListAddresses returns the endpoints as HOST:PORT.
-func (w WitnessClient) ListAddresses() []string {
-	addresses := make([]string, len(w.Endpoints))
-	for index, endpoint := range w.Endpoints {
-		addresses[index] = strings.TrimSuffix(strings.TrimPrefix(endpoint, "https://"), "/")
-	}
-	return addresses
-}
+// witnessDocument is a Witness with the methods of document.
+type witnessDocument struct{ *Witness }
 
-func (w WitnessClient) validate() error {
+func validateWitnessClient(w WitnessClient) error {
 	if len(w.Endpoints) == 0 {
 		return errors.New("witness.endpoints must list at least one HOST:PORT")
 	}
@@ -66,29 +58,7 @@ func LoadFleet(path string) (*Fleet, error) {
 func (f *Fleet) resolvePaths(directory string) { resolveFiles(directory, &f.Witness.TLS) }
 
 // Validate returns an error that names each invalid key.
-func (f *Fleet) Validate() error { return f.Witness.validate() }
-
-// Member is one etcd member of the witness.
-type Member struct {
-	Name          string `toml:"name"`
-	ClientAddress string `toml:"client_address"`
-	PeerAddress   string `toml:"peer_address"`
-}
-
-// Witness is the content of witness.toml. After LoadWitness all paths are absolute.
-type Witness struct {
-	// Name selects this host's entry in Members.
-	Name          string `toml:"name"`
-	DataDirectory string `toml:"data_directory,omitempty"`
-	RunDirectory  string `toml:"run_directory,omitempty"`
-	// ListenIP is the address to bind. See GetListenAddress for its default.
-	ListenIP string `toml:"listen_ip,omitempty"`
-	// MetricsAddress serves etcd's /metrics and /health over mutual TLS.
-	MetricsAddress string     `toml:"metrics_address,omitempty"`
-	LogLevel       slog.Level `toml:"log_level,omitzero"`
-	TLS            pki.Files  `toml:"tls,omitempty"`
-	Members        []Member   `toml:"members"`
-}
+func (f *Fleet) Validate() error { return validateWitnessClient(f.Witness) }
 
 // LoadWitness reads and validates a witness.toml.
 func LoadWitness(path string) (*Witness, error) {
@@ -97,19 +67,19 @@ func LoadWitness(path string) (*Witness, error) {
 		RunDirectory:  DefaultWitnessRunDirectory,
 		TLS:           pki.NewFiles("", "witness"),
 	}
-	if err := loadFile(path, witness, "name", "members"); err != nil {
+	if err := loadFile(path, &witnessDocument{witness}, "name", "members"); err != nil {
 		return nil, err
 	}
 	return witness, nil
 }
 
-func (w *Witness) resolvePaths(directory string) {
+func (w *witnessDocument) resolvePaths(directory string) {
 	resolve(directory, &w.DataDirectory, &w.RunDirectory)
 	resolveFiles(directory, &w.TLS)
 }
 
 // Validate returns an error that names each invalid key.
-func (w *Witness) Validate() error {
+func (w *witnessDocument) Validate() error {
 	problems := []error{
 		checkNotEmpty("data_directory", w.DataDirectory),
 		checkNotEmpty("run_directory", w.RunDirectory),
@@ -151,34 +121,3 @@ func ValidateMembers(members []Member) error {
 	}
 	return errors.Join(problems...)
 }
-
-// GetOwnMember returns the member called Name, or the zero Member.
-func (w *Witness) GetOwnMember() Member {
-	for _, member := range w.Members {
-		if member.Name == w.Name {
-			return member
-		}
-	}
-	return Member{}
-}
-
-// ListOwnHosts returns the hosts at which nodes and other members reach this member.
-func (w *Witness) ListOwnHosts() []string {
-	member := w.GetOwnMember()
-	clientHost, _, _ := net.SplitHostPort(member.ClientAddress) // Validate reports an invalid address.
-	peerHost, _, _ := net.SplitHostPort(member.PeerAddress)
-	if peerHost == clientHost || len(w.Members) == 1 {
-		return []string{clientHost}
-	}
-	return []string{clientHost, peerHost}
-}
-
-// GetListenAddress returns the address to bind for one of this member's addresses.
-// ListenIP replaces the host of GetBindAddress.
-func (w *Witness) GetListenAddress(address string) string {
-	host, port, _ := net.SplitHostPort(GetBindAddress(address))
-	return net.JoinHostPort(cmp.Or(w.ListenIP, host), port)
-}
-
-// PIDPath returns the path of the file that holds the member's process ID.
-func (w *Witness) PIDPath() string { return filepath.Join(w.RunDirectory, "witness.pid") }

@@ -19,6 +19,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/platform/socket"
 )
 
 // The default ports. A witness member's peer port is its client port plus one.
@@ -190,7 +191,7 @@ func (f Fleet) CreatePair(options PairOptions) error {
 		if err := settings.Validate(); err != nil {
 			return err
 		}
-		settings.ListenAddress = config.GetBindAddress(settings.ListenAddress)
+		settings.ListenAddress = socket.GetBindAddress(settings.ListenAddress)
 		path := f.NodeConfigPath(options.Name, node)
 		if existing, err := config.LoadNode(path); err == nil && existing.PeerAddress != settings.PeerAddress {
 			return fmt.Errorf("pair %q already exists with other addresses: choose another name, or edit %s", options.Name, path)

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
-	"twindisk/internal/daemon/config"
+	"twindisk/internal/witness/setup"
 )
 
 // memberListPath is where etcd lists its members on the peer port.
@@ -30,7 +30,7 @@ type bootstrapAnswer struct {
 // It waits for an answer from every other member: a member that lost its disk
 // must not vote again under its old identity, and only the others can tell that
 // case from a first start. Meanwhile port answers them with an empty member list.
-func prepareFirstStart(ctx context.Context, settings *config.Witness, port *peerPort, identity *clusterIdentity, etcdConfig *embed.Config) error {
+func prepareFirstStart(ctx context.Context, settings *setup.Server, port *peerPort, identity *clusterIdentity, etcdConfig *embed.Config) error {
 	own := settings.GetOwnMember()
 	answers, err := waitForBootstrapAnswers(ctx, settings, port, func(answer bootstrapAnswer) error {
 		for _, member := range answer.members {
@@ -60,8 +60,8 @@ func prepareFirstStart(ctx context.Context, settings *config.Witness, port *peer
 }
 
 // waitForBootstrapAnswers returns the answers of one pass over the other members. An earlier answer may be that of a member which has been emptied since.
-func waitForBootstrapAnswers(ctx context.Context, settings *config.Witness, port *peerPort, check func(bootstrapAnswer) error) ([]bootstrapAnswer, error) {
-	others := slices.DeleteFunc(slices.Clone(settings.Members), func(member config.Member) bool { return member == settings.GetOwnMember() })
+func waitForBootstrapAnswers(ctx context.Context, settings *setup.Server, port *peerPort, check func(bootstrapAnswer) error) ([]bootstrapAnswer, error) {
+	others := slices.DeleteFunc(slices.Clone(settings.Members), func(member setup.Member) bool { return member == settings.GetOwnMember() })
 	for attempt := 0; ; attempt++ {
 		var answers []bootstrapAnswer
 		for _, other := range others {

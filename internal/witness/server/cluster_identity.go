@@ -15,7 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"twindisk/internal/daemon/config"
+	"twindisk/internal/witness/setup"
 )
 
 // This file gives each first start of the witness its own etcd cluster ID. etcd derives that from the members' addresses and a token.
@@ -26,7 +26,7 @@ const clusterTokenPath, clusterIDPath = "/twindisk/cluster/token", "/twindisk/cl
 
 // clusterIdentity is this member's token and cluster ID. An empty token stands for etcd's default, which earlier releases use.
 type clusterIdentity struct {
-	settings *config.Witness
+	settings *setup.Server
 	port     *peerPort
 	// tokenPath holds this member's proposal until the first start has chosen a token. It outlasts a restart, since others may have chosen it.
 	tokenPath string
@@ -35,7 +35,7 @@ type clusterIdentity struct {
 }
 
 // newClusterIdentity proposes a random token if the member is empty, and registers the handlers.
-func newClusterIdentity(settings *config.Witness, port *peerPort, etcdDirectory string) (*clusterIdentity, error) {
+func newClusterIdentity(settings *setup.Server, port *peerPort, etcdDirectory string) (*clusterIdentity, error) {
 	c := &clusterIdentity{settings: settings, port: port, tokenPath: filepath.Join(etcdDirectory, "cluster-token")}
 	if _, err := os.Stat(c.tokenPath); port.isEmpty && errors.Is(err, fs.ErrNotExist) {
 		if err := c.storeToken(rand.Text()); err != nil {

@@ -12,8 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"twindisk/internal/daemon/config"
 	"twindisk/internal/witness"
+	"twindisk/internal/witness/setup"
 )
 
 const (
@@ -50,7 +50,7 @@ type answer struct {
 	memoryState
 }
 
-func newIncarnation(settings *config.Witness, port *peerPort, region *resumptionRegion) *incarnation {
+func newIncarnation(settings *setup.Server, port *peerPort, region *resumptionRegion) *incarnation {
 	n := &incarnation{memory: newIncarnationMemory(), region: region, port: port, quorum: len(settings.Members)/2 + 1, checkSlot: make(chan struct{}, 1)}
 	for _, member := range settings.Members {
 		if member != settings.GetOwnMember() {

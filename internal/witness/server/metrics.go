@@ -8,12 +8,12 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
-	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/witness/setup"
 )
 
 // serveMetrics serves etcd's /metrics and /health if settings has an address for them. etcd's own listener would accept revoked keys.
-func serveMetrics(settings *config.Witness, etcd *embed.Etcd) (stop func(), err error) {
+func serveMetrics(settings *setup.Server, etcd *embed.Etcd) (stop func(), err error) {
 	if settings.MetricsAddress == "" {
 		return func() {}, nil
 	}

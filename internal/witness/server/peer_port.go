@@ -17,8 +17,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/witness/setup"
 )
 
 // maxMemberConnectionCount bounds the connections and the dials to one other member.
@@ -41,7 +41,7 @@ type peerPort struct {
 }
 
 // listenOnPeerPort accepts connections, which wait until serve.
-func listenOnPeerPort(settings *config.Witness, peerTLS transport.TLSInfo, revoked *pki.RevocationList, isEmpty bool) (port *peerPort, serve func(), err error) {
+func listenOnPeerPort(settings *setup.Server, peerTLS transport.TLSInfo, revoked *pki.RevocationList, isEmpty bool) (port *peerPort, serve func(), err error) {
 	address := settings.GetOwnMember().PeerAddress
 	port = &peerPort{ServeMux: http.NewServeMux(), revoked: revoked, isEmpty: isEmpty}
 	if port.host, _, err = net.SplitHostPort(address); err != nil {

@@ -26,9 +26,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
 
-	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness"
+	"twindisk/internal/witness/setup"
 )
 
 // setupTimeout bounds one change of users. A proposal sent during an election gets no answer.
@@ -38,7 +38,7 @@ const setupTimeout = 3 * time.Second
 const maintenanceInterval = 250 * time.Millisecond
 
 // Run serves until ctx ends, and then returns nil. It holds a lock on the PID file meanwhile.
-func Run(ctx context.Context, settings *config.Witness) error {
+func Run(ctx context.Context, settings *setup.Server) error {
 	if err := os.MkdirAll(settings.RunDirectory, 0o750); err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func Run(ctx context.Context, settings *config.Witness) error {
 	return nil
 }
 
-func serve(ctx context.Context, settings *config.Witness) (err error) {
+func serve(ctx context.Context, settings *setup.Server) (err error) {
 	requestGate := &gate{opened: make(chan struct{})}
 	for _, member := range settings.Members {
 		requestGate.peerAddresses = append(requestGate.peerAddresses, member.PeerAddress)
@@ -124,7 +124,7 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 var errStopped = errors.New("etcd stopped; if this member was replaced, empty its data_directory")
 
 // runMember opens requestGate for the ready etcd, and maintains the incarnation ID until ctx ends.
-func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, requestGate *gate) error {
+func runMember(ctx context.Context, settings *setup.Server, etcd *embed.Etcd, requestGate *gate) error {
 	client := v3client.New(etcd.Server)
 	defer client.Close()
 	authStore := etcd.Server.AuthStore()
@@ -208,7 +208,7 @@ func enableAuthorization(ctx context.Context, client clientv3.Auth) error {
 	return err
 }
 
-func newEtcdConfig(settings *config.Witness, requestGate *gate) (*embed.Config, error) {
+func newEtcdConfig(settings *setup.Server, requestGate *gate) (*embed.Config, error) {
 	own := settings.GetOwnMember()
 	result := embed.NewConfig()
 	result.Name = own.Name
