@@ -9,3 +9,4 @@
 | `TestVMsStopBeforeLibvirtAndTheNode` | Has two more orders | The hook service must outlast the VMs' shutdown |
 | `FuzzRequest` | Requires the exact used length, not an upper bound | [S201](../bugs/S201-writeback-byte-disconnects-disk.md) |
 | The wrapper of `TestUnplugDuringNodeReplacementLeavesNoNode` and its neighbors | Counts only `blockdev` commands | The hook now asks for a thread ID first. The same six commands are interrupted |
+| `O87-upgrade-forgets-idle-reader.py` | Upgrades the witness too | A node now needs a witness of its own release. The same violation shows |

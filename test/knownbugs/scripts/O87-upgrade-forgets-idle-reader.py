@@ -43,6 +43,8 @@ def run_scenario():
     pair.a.wait_degraded()
     pair.a.stop_process()
     select_release()
+    pair.witness.stop_process()
+    pair.witness.start_process()
     os.remove("/run/libvirt-domains")
     shutil.copy(current_hook_path, "/run")
     pair.start_nodes()
