@@ -1,9 +1,10 @@
 package verify
 
 import (
-	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -22,54 +23,57 @@ func fillQuarantine(t *testing.T, p *pairtest.Pair, node block.NodeID) string {
 	return path
 }
 
-func TestUnexplainedBytesStayUntilQuarantineHasRoom(t *testing.T) {
+// No run directory shows that the bytes are no acknowledged write. They are also what a restore of a sole node's
+// metadata and of the witness leaves.
+func TestUnexplainedBytesAreKeptOrCountedAsRefused(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		damaged   block.NodeID
-		losesSums bool
+		damaged                    block.NodeID
+		losesSums, startsPeerFirst bool
 	}{
 		"primary":                     {damaged: nodeA},
 		"secondary":                   {damaged: nodeB},
 		"secondary without checksums": {damaged: nodeB, losesSums: true},
+		"peer serves alone first":     {damaged: nodeA, startsPeerFirst: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := pairtest.Start(t, 1, volumeSize)
-			data, imagePath := writeData(p), p.GetImagePath(test.damaged, "vm00")
-			p.StopInSync()
-			fillerPaths := []string{fillQuarantine(t, p, nodeA), fillQuarantine(t, p, nodeB)}
-			damageBlocks(p, test.damaged, 3, 2)
-			if test.losesSums {
-				damageMetadata(t, p, test.damaged, "*.state*")
-			}
-			unexplained := p.ReadImage(imagePath, 3*block.Size, 2*block.Size)
-			p.LosePower(1, nodeA, nodeB) // No run directory shows that the bytes are no acknowledged write.
-			p.StartNodes(nodeA, nodeB)
-			report := "3+2 checksum-mismatch " + test.damaged.String()
-			p.WaitUntil("the resync ends", func() bool { return p.GetStatus(nodeA).WouldTakeOver })
-			p.RequireContent(nodeA, "vm00", 0, data)
-			requireFindings(t, p, nodeA, report+" open")
-			require.Equal(t, unexplained, p.ReadImage(imagePath, 3*block.Size, 2*block.Size))
-
-			p.StopNodes(syscall.SIGTERM, test.damaged.Peer())
-			if test.damaged == nodeB {
-				p.AwaitDegraded(nodeB)
-				_, err := p.ReadVolume(nodeB, "vm00", 3*block.Size, block.Size)
-				require.Error(t, err)
-			}
-			p.StartNodes(test.damaged.Peer())
-			for _, path := range fillerPaths {
-				require.NoError(t, os.Remove(path))
-			}
-			p.WaitUntil("the blocks are repaired", func() bool { return bytes.Equal(data, p.ReadImage(imagePath, 0, len(data))) })
-			paths, err := filepath.Glob(p.GetPath(nodeA, "../?/metadata/quarantine/*"))
-			require.NoError(t, err)
-			var kept string
-			for _, path := range paths {
-				kept += pairtest.ReadText(path)
-			}
-			require.Equal(t, string(unexplained), kept)
-		})
+		for _, isFull := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,full=%t", name, isFull), func(t *testing.T) {
+				t.Parallel()
+				p := pairtest.Start(t, 1, volumeSize)
+				data, imagePath := writeData(p), p.GetImagePath(test.damaged, "vm00")
+				p.StopInSync()
+				if isFull {
+					fillQuarantine(t, p, nodeA)
+					fillQuarantine(t, p, nodeB)
+				}
+				damageBlocks(p, test.damaged, 3, 2)
+				if test.losesSums {
+					damageMetadata(t, p, test.damaged, "*.checkpoint*")
+				}
+				unexplained := p.ReadImage(imagePath, 3*block.Size, 2*block.Size)
+				p.LosePower(1, test.damaged)
+				if test.startsPeerFirst {
+					p.StartNodes(test.damaged.Peer())
+					p.AwaitDegraded(test.damaged.Peer())
+				} else {
+					p.LosePower(1, test.damaged.Peer())
+					p.StartNodes(test.damaged.Peer())
+				}
+				p.StartNodes(test.damaged)
+				primary := p.AwaitProven()
+				p.RequireContent(primary, "vm00", 0, data)
+				awaitReports(t, p, "3+2 checksum-mismatch "+test.damaged.String()+" repaired")
+				p.RequireIdentical("vm00")
+				if isFull {
+					require.Contains(t, strings.Join(p.GetStatus(primary).Warnings, "\n"), "could not keep 8192 bytes")
+					return
+				}
+				paths, err := filepath.Glob(p.GetPath(primary, "metadata/quarantine/*"))
+				require.NoError(t, err)
+				require.Len(t, paths, 1)
+				require.Equal(t, string(unexplained), pairtest.ReadText(paths[0]))
+			})
+		}
 	}
 }
 

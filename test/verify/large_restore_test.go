@@ -20,6 +20,7 @@ func TestRestoredImageIsRepairedDespiteFullQuarantine(t *testing.T) {
 	}{
 		"secondary":                 {restored: nodeB, reboots: true},
 		"primary":                   {restored: nodeA, reboots: true},
+		"both stopped, rebooted":    {restored: nodeB, stopsPeer: true, reboots: true},
 		"both stopped":              {restored: nodeB, stopsPeer: true},
 		"empty metadata directory":  {restored: nodeB, losesDirectory: true},
 		"both stopped, no metadata": {restored: nodeB, stopsPeer: true, losesDirectory: true},
@@ -51,44 +52,6 @@ func TestRestoredImageIsRepairedDespiteFullQuarantine(t *testing.T) {
 			if test.stopsPeer {
 				p.StartNodes(test.restored.Peer())
 			}
-			p.WaitUntil("the image is repaired", func() bool { return bytes.Equal(data, p.ReadImage(imagePath, 0, len(data))) })
-		})
-	}
-}
-
-// The witness and the metadata are restored to before a node has served alone, so only its image has those writes.
-func TestWritesUnderRestoredMetadataStayUntilAccepted(t *testing.T) {
-	t.Parallel()
-	for name, startsPeerFirst := range map[string]bool{"both start": false, "peer serves alone first": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := pairtest.Start(t, 1, volumeSize)
-			data, imagePath := writeData(p), p.GetImagePath(nodeA, "vm00")
-			p.StopInSync()
-			fillQuarantine(t, p, nodeA)
-			fillQuarantine(t, p, nodeB)
-			later := pairtest.GenerateData(2, len(data)/2)
-			p.WriteImage(imagePath, 0, later) // The state that such a restore leaves.
-			p.LosePower(1, nodeA)
-			if startsPeerFirst {
-				p.StartNodes(nodeB)
-				p.AwaitDegraded(nodeB)
-				p.StartNodes(nodeA)
-			} else {
-				p.StartNodes(nodeA, nodeB)
-			}
-			for range 2 { // A node that has seen the open report does not vouch for its peer.
-				p.AwaitInSync()
-				p.MakePrimary(nodeB)
-				p.RunScan(nodeB, 1, "verify", "run")
-				require.True(t, bytes.Equal(later, p.ReadImage(imagePath, 0, len(later))))
-				p.StopNodes(syscall.SIGTERM, nodeA)
-				p.AwaitDegraded(nodeB)
-				p.StartNodes(nodeA)
-			}
-			p.StopNodes(syscall.SIGTERM, nodeA)
-			p.RunCommand(nodeA, 0, "volume", "accept-image", imagePath)
-			p.StartNodes(nodeA)
 			p.WaitUntil("the image is repaired", func() bool { return bytes.Equal(data, p.ReadImage(imagePath, 0, len(data))) })
 		})
 	}

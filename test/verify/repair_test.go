@@ -212,8 +212,8 @@ func TestDamagedChecksumTable(t *testing.T) {
 	t.Parallel()
 	// Each pattern matches one file, or both copies if it ends with a star. The last is damaged once the others were repaired.
 	for _, patterns := range [][]string{
-		{"*.checksums", "*.checksums.mirror"}, {"*.checksums.mirror", "*.checksums"}, {"*.state", "*.state.mirror"},
-		{"*.checksums*"}, {"*.state*"},
+		{"*.checksums", "*.checksums.mirror"}, {"*.checksums.mirror", "*.checksums"}, {"*.checkpoint", "*.checkpoint.mirror"},
+		{"*.checksums*"}, {"*.checkpoint*"},
 	} {
 		t.Run(patterns[0], func(t *testing.T) {
 			t.Parallel()
@@ -260,17 +260,19 @@ func TestOperatorChoosesTheSource(t *testing.T) {
 	damageBlocks(p, nodeB, 200, 1)
 	damaged := p.ReadImage(p.GetImagePath(nodeA, "vm00"), 100*block.Size, 2*block.Size)
 	p.StartNodes(nodeA, nodeB)
-	primary, open := p.AwaitInSync(), []string{"100+2 undecided ? open", "200+1 undecided ? open"}
-	p.RunScan(primary, 1, "verify", "run") // It reports the equal blocks, once.
-	isUnverified := func(report divergence.Report) bool { return report.Cause == divergence.Unverified }
-	require.True(t, slices.ContainsFunc(p.ListReports(primary), isUnverified), "the blocks without checksums are not reported")
-	requireFindings(t, p, primary, open...)
-	require.Equal(t, open, formatReports(p.RunScan(primary, 1, "repair", "--source", "b", "--dry-run").Divergences))
+	primary := p.AwaitInSync()
+	p.RunScan(primary, 1, "verify", "run")
+	for _, index := range []int64{0, 100, 200} { // Equal copies without a checksum prove nothing either.
+		requireReadFailure(t, p, primary, index)
+	}
+	repairFromB := []string{"repair", "--source", "b", "vm00", "--offset", "0", "--length", "600K"}
+	p.RunCommand(primary, 1, repairFromB...)
+	p.StartCommand(primary, append(repairFromB, "--accept-loss", "--dry-run")...).AwaitExitCode()
+	requireReadFailure(t, p, primary, 100)
 	require.Equal(t, damaged, p.ReadImage(p.GetImagePath(nodeA, "vm00"), 100*block.Size, 2*block.Size))
-	p.RequireRefusal(primary.Peer(), "is the secondary", "repair", "--source", "b")
+	p.RequireRefusal(primary.Peer(), "is the secondary", repairFromB...)
 
-	result := p.RunScan(primary, 0, "repair", "--source", "b", "vm00", "--length", "600K")
-	require.Equal(t, []string{"100+2 undecided ? repaired"}, formatReports(result.Divergences))
+	p.RunScan(primary, 0, append(repairFromB, "--accept-loss")...)
 	paths, err := filepath.Glob(p.GetPath(primary, "metadata/quarantine/vm00.offset-409600.*.bin"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
@@ -278,12 +280,10 @@ func TestOperatorChoosesTheSource(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, damaged, kept)
 
-	p.RunScan(primary, 0, "repair", "--source", "a")
+	p.RunScan(primary, 0, "repair", "--source", "a", "vm00", "--offset", "600K", "--length", "32M", "--accept-loss")
 	requireFindings(t, p, primary)
 	for _, node := range pairtest.Nodes {
-		p.WaitUntil("both repairs are stored", func() bool {
-			return slices.Equal(formatReports(slices.DeleteFunc(p.ListReports(node), isUnverified)), []string{"100+2 undecided ? repaired", "200+1 undecided ? repaired"})
-		})
+		p.WaitUntil("no report is open", func() bool { return p.GetStatus(node).UnrepairedDivergences == 0 })
 	}
 	p.RequireContent(primary, "vm00", 0, data)
 	p.RequireIdentical("vm00")
