@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -18,7 +17,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/test/pairtest"
 )
 
