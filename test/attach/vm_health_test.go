@@ -142,7 +142,7 @@ func TestForcedPromotionRestartsTheVMsThatItFences(t *testing.T) {
 	f.StopNodes(syscall.SIGTERM, nodeB)
 	f.AwaitDegraded(nodeA)
 	f.StopNodes(syscall.SIGTERM, nodeA)
-	paths, err := filepath.Glob(f.GetPath(nodeA, "metadata/volumes/*.state*"))
+	paths, err := filepath.Glob(f.GetPath(nodeA, "metadata/volumes/*.checkpoint*"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
