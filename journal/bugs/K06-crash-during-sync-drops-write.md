@@ -1,6 +1,6 @@
 # K06: a crash during a sync counts as a lost cache
 
-**Suspected by** the models that wrote the specification (`STRICT_UNCONFIRMED_SYNC`). **State:** reported now, but the earlier version is still served.
+**Suspected by** the models that wrote the specification (`STRICT_UNCONFIRMED_SYNC`). **State:** see the last paragraph. Until 0.5.0: reported now, but the earlier version is still served.
 
 **How it shows.** An unflushed write is acknowledged. The daemon of a crashes during a sync, and damage returns its copy to the previous version. Only b loses power, and drops the write. The previous version was served without a report, although inherent limit 2 requires a power loss or a failed sync on each node.
 
@@ -18,3 +18,5 @@ No entry that the daemon stores can tell them apart, since it dies before it lea
 **Independent review: the argument holds.** A second process would not help. `blkdev_fsync` returns the error of a failed cache flush only to its caller, so no other descriptor sees it.
 A process that ran the syncs for the daemon could die in the same interval. Failing the read in both histories would make flushed data that is intact on both nodes unreadable in the first,
 which has only a failed sync, a crash and a power loss. The pair must recover from those by itself. No flush has covered the write in either history.
+
+**Closed in 0.5.0.** A write is durable on both nodes before it is acknowledged, so no later sync can lose it. `TestUnflushedWriteSurvivesPowerLossOfOneNodeAndDamageOnTheOther` in test/recovery has the history. The script cannot run any more: it holds the syncs, and the write is then never acknowledged.

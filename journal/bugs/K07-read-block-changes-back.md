@@ -14,3 +14,5 @@
 
 **What remains.** In the [recovery model](../../spec/README.md), both versions of an unacknowledged write stay good after a read, so later damage can bring back the other one. Five attempts to show that on the real programs have failed.
 A sole node that cannot store its acceptance of a torn write still serves it, and a returning peer can then supply a known version.
+
+**Closed in 0.5.0.** A record is closed on every listed node before its block is served, and a closed block has one checksum. The [recovery model](../../spec/README.md) now checks that no read is taken back. `TestReadReturnsNoVersionThatOnlyExcludedNodeHolds` still has the first history.

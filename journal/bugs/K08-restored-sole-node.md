@@ -1,6 +1,6 @@
 # K08: a restored snapshot of a sole node loses flushed writes without a report
 
-**Suspected by** the models that studied [lost state](../design/lost-state.md) and [incarnations](../design/incarnations.md). **State:** open.
+**Suspected by** the models that studied [lost state](../design/lost-state.md) and [incarnations](../design/incarnations.md). **State:** see the last paragraph. Until 0.5.0: open.
 
 **How it shows.** A node that serves alone is restored from a block-level snapshot, and reboots. It serves the snapshot's data, and reports nothing. That loses the writes since its last publication at the witness, which its lease bounds at 9 s. If the witness was emptied too, it loses all writes since the snapshot.
 
@@ -28,3 +28,5 @@ The first part would end if each flush of a sole node waited for the witness. Th
 - The fourth part holds only if the secondary has read no state from after T. Otherwise the [revision](L64-restored-external-etcd.md) exposes it, for any witness.
 - The argument does not cover a restore that overwrites the files in place, as `cp` does in an existing directory. The inodes stay, but the change times expose it. That was not built:
   a `chown`, a relabeling or a failed write of the superblock before a reboot also changes them, and would stop a pair with intact data.
+
+**Closed in 0.5.0.** A sole node's flush waits until the witness holds its log position, which exposes any restore that loses a flushed write. `TestRestoreOfSoleNodeLosesNoFlushThatPrecededItsNextLeaseRenewal` in test/recovery has the history: the flush is not acknowledged while the link is cut, and the restored node does not serve. What remains is in class 3 of the [fault model](../../docs/guarantees.md): unflushed writes, and a restore of the witness to the same instant, a memory snapshot included. `degraded_flush = "local"` gives up this rule.

@@ -1,6 +1,6 @@
 # K11: another volume's bytes, or damage, are served after an outage
 
-**Suspected by** the model that reduced recovery to [two accepted cases](../design/two-accepted-cases.md). **State:** fixed, except under a write that is not known to be durable.
+**Suspected by** the model that reduced recovery to [two accepted cases](../design/two-accepted-cases.md). **State:** see the last paragraph. Until 0.5.0: fixed, except under a write that is not known to be durable.
 
 **How it showed.** Both nodes lose power, and two volumes' contents are exchanged in place on both. Each volume then served the other's bytes. Damage to both copies of a block with an unflushed write is served too. Both are reported as `unverified`.
 
@@ -20,3 +20,5 @@ Checksums of the new sectors alone do not help, since a damaged sector passes fo
 
 **Two cheaper ideas, rejected without an implementation.** A search for one flipped bit would recognize the expected failure's damage, but no larger one. It would also refuse a real tear: a write that changes one bit in each of two sectors, as in a bitmap, leaves a tear that is one bit from both versions.
 Refusing every mismatch on a disk that writes 4 KiB atomically would help only on such disks, and a file system need not pass that property on.
+
+**Closed in 0.5.0.** A close entry follows an acknowledged write within 10 ms, and a closed block has one checksum. `TestDamageOnBothNodesUnderUnflushedWriteIsNotServedAfterOutage` in test/recovery has the history. Damage to both copies under a record that neither node has closed still looks like a torn write, which is the first assumption of the [fault model](../../docs/guarantees.md).

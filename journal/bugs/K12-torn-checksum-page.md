@@ -1,6 +1,6 @@
 # K12: a damaged checksum page and a torn twin fail reads of intact blocks
 
-**Suspected by** a model that reviewed the checkers ([fourth review](../design/checker-review.md)). **State:** open, after two failed attempts. One way to it is closed.
+**Suspected by** a model that reviewed the checkers ([fourth review](../design/checker-review.md)). **State:** see the last paragraph. Until 0.5.0: open, after two failed attempts. One way to it is closed.
 
 **How it shows.** A sole node has lost one page in both checksum files. Reads of its intact blocks fail, also once the peer is back. The page's 1,016 blocks, which had all been written alone, are reported as `no-good-copy`.
 
@@ -27,3 +27,5 @@ Only the page's CRC covers the entry, and the other damage hides what it would s
 
 **Next step.** The combination needs generations that are never assigned twice, and still recovers only half of the cases. All of them need a CRC in each sector, or a third copy of each page.
 The log cannot rebuild a page, since it is trimmed.
+
+**Closed for a torn page, and otherwise class 2 in 0.5.0.** A start [reseals a torn page](../design/volume-state.md#torn-pages-of-the-table), which `TestTornTableSurvivesLossOfItsMirror` shows. The script damaged both copies of the page instead. That is a storage fault on a sole node, and reads still fail then, until `repair --accept-loss`. Nothing is lost or served wrongly. `TestSoleNodeServesBlocksOfLostChecksumPageOnceTheyAreAccepted` in test/recovery has the script's history, runs that command and checks the data.

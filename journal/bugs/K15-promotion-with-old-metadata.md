@@ -1,6 +1,6 @@
 # K15: reads of intact blocks fail after a promotion with old metadata
 
-**Suspected by** a model that reviewed the checkers ([third and fifth reviews](../design/checker-review.md)). **State:** open.
+**Suspected by** a model that reviewed the checkers ([third and fifth reviews](../design/checker-review.md)). **State:** see the last paragraph. Until 0.5.0: open.
 
 **How it shows.** A sole node's metadata is rolled back, while its image keeps later flushed writes. After a reboot and `promote --force`, reads of those intact blocks fail.
 
@@ -20,3 +20,5 @@ Whatever the node stores about X in its data directory goes back with the rollba
 That leaves the witness, which would need the checksum of each degraded write before its acknowledgement, and is on no write path by design. So the choice stays with the operator: `repair --accept-loss` serves the blocks.
 
 **Independent review: the argument holds.** The node refuses in both histories, so it serves no wrong data and overwrites nothing. Serving would be [K10](K10-promotion-after-lost-record.md) in the second.
+
+**An assumption in 0.5.0.** The two histories above are the second row of class 3 in the [fault model](../../docs/guarantees.md). Reads fail until `repair --accept-loss`, and nothing is lost. `TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted` ("old metadata") in test/recovery has the history, runs that command and checks the data.

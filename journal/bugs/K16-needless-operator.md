@@ -1,6 +1,6 @@
 # K16: a pair with intact data waits for an operator
 
-**Suspected by** the models that [swept the simulator's seeds](../design/two-accepted-cases.md) and [reviewed the checkers](../design/checker-review.md). **State:** open. The case that lost data is fixed.
+**Suspected by** the models that [swept the simulator's seeds](../design/two-accepted-cases.md) and [reviewed the checkers](../design/checker-review.md). **State:** see the last paragraph. Until 0.5.0: open. The case that lost data is fixed.
 
 **How it shows.** A sole node stops cleanly, and loses both state files of a volume. Its image, log and checksums are intact, and its peer returns. No node serves, and `status` asks for `promote --force`.
 
@@ -30,3 +30,5 @@ The replica stays incomplete. Marking it as restored was rejected, because a for
 **Cost.** An accepted disk with unrelated data is now reported too, and can fill the primary's quarantine, as it already did on a node with metadata.
 
 **Tests.** `TestBytesOfAcceptedImageWithoutMetadataAreKeptAndReported`, `TestAcceptedImageWithoutMetadataIsOverwrittenDespiteFullQuarantine`.
+
+**Intended in 0.5.0.** The loss of both copies of a sole node's checkpoint is in class 2 of the [fault model](../../docs/guarantees.md): it needs `promote --force`, and then `repair --accept-loss`, since no checksum is left. `TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted` ("lost checkpoints") in test/recovery has the history, runs both commands and checks the data. The simulator's oracle requires recovery without an operator in class 1.

@@ -17,3 +17,5 @@ The returning image may be the original with the new version, or a backup with a
 **A failed attempt.** The first version required the image to be marked as replaced. A returning original is not, because it matches every checksum that counts.
 
 **Expected failure.** `L127-returned-image-with-equal-crc32c.py` gets EIO for one such block. A block whose versions have different CRC32Cs is served.
+
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) needs every image to replace its CRC32Cs. It refuses a directory without them, and changes nothing. `TestConversionOfFormat3WaitsForUnmountedImage` in test/upgrade has the history.

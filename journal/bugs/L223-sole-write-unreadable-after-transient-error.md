@@ -1,6 +1,6 @@
 # L223: a sole node's acknowledged write stays unreadable beside its intact copy
 
-**Found by** a model that tested the fixes of the recovery. **State:** fixed, but for the cases under "What remains". 0.3.0 has it too.
+**Found by** a model that tested the fixes of the recovery. **State:** see the last paragraph. Until 0.5.0: fixed, but for the cases under "What remains". 0.3.0 has it too.
 
 **How it shows.** A sole node acknowledges an unflushed write of 128 KiB, and loses power before its log has the result. One block has a read error during the resync. The node then dies, and its peer takes over.
 It returns with the block readable and intact, but reads fail and verify says `no-good-copy`. Nothing is overwritten, and no old data is served.
@@ -19,3 +19,5 @@ The expected failure `L223-write-of-0.3.0-stays-unreadable.py` shows the second 
 The simulator's oracle does not excuse the survivor's failed reads and its `no-good-copy` report in these histories, before or after the fix. So the histories do not read there, and those with two missed writes are cases of `Decide` only.
 
 **Tests.** The last five histories of `TestBlockHistories` fail without the fix. `TestDecideOnFallbacks` has seven new cases.
+
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) refuses a crashed directory. In format 5 a sole node closes a record before it acknowledges the write, and a resync's target takes the source's checksum of a block that it cannot get. Tests: the state `degraded-crashed` of `TestArchivesUpgradeWhole` and `TestUnreadableWriteOfFormat1OutlastsFailover` in test/upgrade, and `TestSoleWriteThatResyncCannotReadOutlastsFailover` in test/recovery.

@@ -1,6 +1,6 @@
 # L60: An old payload replaced a later flushed write
 
-**Found by** a model that tested the manual's limits. **State:** the three variants are fixed, and a narrower one is open.
+**Found by** a model that tested the manual's limits. **State:** see the last paragraph. Until 0.5.0: the three variants are fixed, and a narrower one is open.
 
 **Symptom.** A sole node's metadata was restored to a time with a pending payload. `volume complete` wrote it over a later write (`complete`).
 A start wrote it over a later discard, and kept and reported nothing (`discard`). After a restore within one renewal of the lease, a start wrote it over a later write (`recent`).
@@ -42,3 +42,5 @@ A power loss during or before the write-back leaves the same bytes on the disk a
 ## In 0.5.0
 
 **Rule:** [a sole node logs no payloads](../design/sole-node-without-payloads.md), and closes a write before it acknowledges it. **Test:** `TestRestoredMetadataOfSoleNodeLeavesLaterWrite` in the simulator. The bug stays open for the one replay of a log that 0.3.0 or 0.4.0 has left in a crash, and its script now shows that.
+
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) refuses a crashed directory, so this version replays no payload of an earlier one. A sole node logs none. `TestLoggedPayloadOfFormat4IsNeverReplayed` in test/upgrade has the history, and `TestRestoredMetadataOfSoleNodeLeavesLaterWrite` in test/recovery has it for format 5. The previous program, which the service runs for a crashed directory, still has this bug.

@@ -18,3 +18,5 @@ peer had them. A dirty block without a version was written alone, which explains
 Without that rule, real damage to a compared block would go unreported.
 
 **Tests.** `TestDecide` ("A missed write may have restored the content that the table describes") and `TestOnlyBlocksWrittenAloneLackVersion`.
+
+**Closed in 0.5.0.** A difference is reported only in a block that is neither dirty nor under an open record, and no version is compared. `volume complete` and the replay, which [L102](L102-torn-write-back-at-rejoin.md) needed, are gone. Tests: `TestRandomRepeatedContentBeforePowerLoss` and `TestForcedPromotionKeepsOtherSidesWrites`.

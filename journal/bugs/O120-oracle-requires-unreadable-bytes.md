@@ -1,6 +1,6 @@
 # O120: the oracle requires the quarantine to keep an unreadable block
 
-**Found by** the simulator (`TestRandomFaults` on 99e86d1: seed 80128380 with `-min-storage-faults 3`). **State:** an open error of the oracle. The product is right, and no data is lost.
+**Found by** the simulator (`TestRandomFaults` on 99e86d1: seed 80128380 with `-min-storage-faults 3`). **State:** see the last paragraph. Until 0.5.0: an open error of the oracle. The product is right, and no data is lost.
 
 **How it shows.** Rule 4 fails with "node b overwrites block 2 of vm01, whose bytes no record explains, without keeping them".
 
@@ -18,3 +18,5 @@ No read of the damaged bytes succeeds, so b cannot keep them.
 That is inferred from the trace and the oracle's code. The seed was not run with a corrected oracle.
 
 **Not done.** A longer read that fails should leave `hasFailedOwnRead` as it is. Until then, random seeds can fail this way.
+
+**Obsolete in 0.5.0.** The oracle was rewritten for format 5, and has no `hasFailedOwnRead`. The seed gives another history now.

@@ -1,6 +1,6 @@
 # S100: large restore stops at the quarantine
 
-**Found by** a model that tested the fix of L55, which had caused it. **State:** fixed, unless no node has outlasted the restore.
+**Found by** a model that tested the fix of L55, which had caused it. **State:** see the last paragraph. Until 0.5.0: fixed, unless no node has outlasted the restore.
 
 **How it showed.** A secondary was restored from a backup that differed in 320 MiB. Its old bytes filled the quarantine, the repair stopped, and after a failover reads of the rest failed.
 
@@ -22,3 +22,5 @@ That state equals the one of L55, in which the metadata and the witness were res
 **Expected failure.** `S100-large-restore-waits-for-quarantine.py` restores 320 MiB while both daemons are down, and reboots that node. Without the reboot, the image is repaired.
 
 **Still open.** The wait was disabled on trial, and [L55](L55-repair-with-full-quarantine.md) then lost 65 MiB of flushed writes. See [image identity](../design/image-identity.md#the-wait-for-the-quarantine-stays).
+
+**Closed in 0.5.0.** No repair waits for the quarantine any more. The witness exposes a sole node's restored metadata, unless it was restored to the same instant, which is an assumption of the [fault model](../../docs/guarantees.md). The later writes of that history are reported, and kept only as far as the quarantine has room: that is the cost, which [L55](L55-repair-with-full-quarantine.md) had avoided. The script passes. Tests in test/verify: `TestRestoredImageIsRepairedDespiteFullQuarantine` ("both stopped, rebooted") and `TestUnexplainedBytesAreKeptOrCountedAsRefused`.

@@ -1,6 +1,6 @@
 # S12: secondary lost after outage
 
-**Found by** a model that tested an earlier release. **State:** open. Two fixes were examined, and neither was built.
+**Found by** a model that tested an earlier release. **State:** see the last paragraph. Until 0.5.0: open. Two fixes were examined, and neither was built.
 
 **How it shows.** After an outage of both nodes, the secondary dies again during the resync. The primary does not serve.
 
@@ -20,3 +20,5 @@ Serving if the primary's image holds the newest record of every listed block is 
 and an outage under load nearly always leaves a record that was never applied.
 
 **Test.** The expected failure `S12-secondary-lost-after-outage.py` in `test/knownbugs/scripts`.
+
+**Closed in 0.5.0.** A listed node holds every acknowledged write after a power loss, and adopts its peer's open records before it serves. It can then exclude the peer at any time. `TestPrimaryServesWhenSecondaryDiesAgainAfterOutage` in test/recovery has the history. The script passes too, but proves little, since it needs a long resync, which an outage no longer causes.

@@ -178,3 +178,19 @@ func TestRestoredMetadataOfSoleNodeLeavesLaterWrite(t *testing.T) {
 	rejoinNode(p.Pair, nodeB)
 	p.requireBlocks(0, 0)
 }
+
+func TestSoleWriteThatResyncCannotReadOutlastsFailover(t *testing.T) {
+	p := startMarkedPair(t)
+	p.degrade()
+	p.writeUnflushed(firstOldIndex, oldCount, "unflushed")
+	p.cutPower(nodeA)
+	p.makeOldBlocksUnreadable(nodeA)
+	p.StartNodes(pairtest.Nodes...)
+	require.Equal(t, nodeA, p.AwaitInSync())
+	p.KillNodes(nodeA)
+	p.AwaitDegraded(nodeB)
+	p.requireOldBlocksFail(nodeB)
+	p.setDiskFault(nodeA, "")
+	p.StartNodes(nodeA)
+	p.requireBlocks(0, 0)
+}

@@ -47,19 +47,19 @@ func (p *oldPair) writeLateBlocks(data []byte) {
 	copy(p.expected[firstLateBlock*block.Size:], data)
 }
 
-// requireRefusal requires that the conversion of node a fails with message, and leaves its files as they are.
-func (p *oldPair) requireRefusal(message string) {
+// requireRefusal requires that the conversion of node fails with message, and leaves its files as they are.
+func (p *oldPair) requireRefusal(node block.NodeID, message string) {
 	p.t.Helper()
 	hashFiles := func() string {
 		command := exec.Command("sh", "-c", `find . -type f \( -path './metadata/*' -o -name '*.img' \) ! -name lock | sort | xargs cksum`)
-		command.Dir = p.GetPath(nodeA, "")
+		command.Dir = p.GetPath(node, "")
 		output, err := command.Output()
 		require.NoError(p.t, err)
 		return string(output)
 	}
 	before := hashFiles()
 	p.Executable = pairtest.GetExecutable()
-	p.RequireRefusal(nodeA, message, "convert")
+	p.RequireRefusal(node, message, "convert")
 	p.Executable = p.previous
 	require.Equal(p.t, before, hashFiles())
 }
@@ -101,7 +101,7 @@ func TestLoggedPayloadOfFormat4IsNeverReplayed(t *testing.T) {
 	require.NoError(t, exec.Command("cp", "-aT", backup, directory).Run())
 	require.NoError(t, os.RemoveAll(p.GetPath(nodeA, "volatile")))
 
-	p.requireRefusal("start the previous release")
+	p.requireRefusal(nodeA, "start the previous release")
 	require.Equal(t, later, readImageBlock(p.Pair, nodeA, firstLateBlock))
 }
 
@@ -113,7 +113,7 @@ func TestConversionOfFormat3WaitsForUnmountedImage(t *testing.T) {
 	p.StopNodes(syscall.SIGTERM, nodeA)
 	directory := p.GetPath(nodeA, "volumes")
 	require.NoError(t, os.Rename(directory, directory+".unmounted"))
-	p.requireRefusal("vm00.img")
+	p.requireRefusal(nodeA, "vm00.img")
 
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Rename(directory+".unmounted", directory))
@@ -127,7 +127,7 @@ func TestConversionOfFormat3WaitsForRepairFromPeer(t *testing.T) {
 	p.WriteImage(p.GetImagePath(nodeA, "vm00"), damagedBlock*block.Size, generateBlocks(damagedBlock, 1, damagedVersion))
 	requireFailedRead(t, p.Pair, nodeA, damagedBlock)
 	p.StopNodes(syscall.SIGTERM, nodeA)
-	p.requireRefusal("until the pair is in sync")
+	p.requireRefusal(nodeA, "until the pair is in sync")
 
 	p.StartNodes(pairtest.Nodes...)
 	p.RequireContent(p.AwaitInSync(), "vm00", 0, p.expected)
@@ -162,7 +162,11 @@ func TestReusedNamedImageOfFormat1StaysAtItsPathAfterEarlierPromotion(t *testing
 	p.expected = generateBlocks(0, oldBlockCount, lateVersion)
 	createVolume(nodeB, "new")
 	p.StopNodes(syscall.SIGTERM, nodeB)
+	p.requireRefusal(nodeB, "until the pair is in sync") // Format 1 does not record that the peer has rejoined.
 
+	p.StartNodes(pairtest.Nodes...)
+	p.AwaitInSync()
+	p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
 	p.upgrade()
 	p.requireContent("new")
 	require.Equal(t, p.expected, p.ReadImage(paths[nodeA], 0, len(p.expected)))

@@ -51,6 +51,8 @@ def run_scenario(variant):
         pair.b.stop_process()
         pair.a.stop_process()
         select_release()
+        pair.witness.stop_process()
+        pair.witness.start_process()
         pair.start_nodes()
     guest = start_guest(save_path)
     guest.send_line("size")

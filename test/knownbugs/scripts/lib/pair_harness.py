@@ -336,13 +336,6 @@ class Pair:
         return images, reports
 
 
-def check_versions(node, indexes, expected_version, volume="vm"):
-    versions = node.read_versions(indexes, volume)
-    if set(versions) != {expected_version}:
-        record_violation(f"expected {len(indexes)} blocks of acknowledged version {expected_version} on {node.name}, got {versions}")
-    return versions
-
-
 def run_main(scenario):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     exit_status = 2

@@ -7,7 +7,7 @@ import tempfile
 import pair_harness
 
 CURRENT_PROGRAM = pair_harness.TWINDISK
-COMMITS = {"0.2.1": "2fc8806", "0.3.0": "009fd02", "0.4.0": "e2607a65"}
+COMMITS = {"0.3.0": "009fd02"}
 
 
 def build_release(version):
@@ -29,13 +29,3 @@ def build_release(version):
 def select_release(version=None):
     """Make later commands and daemons use the program of version, or the current one if version is None."""
     pair_harness.TWINDISK = build_release(version) if version else CURRENT_PROGRAM
-
-
-def compute_crc32c_remainder(content):
-    """Return the four bytes after which every content has the same CRC32C, the block checksum of the releases."""
-    crc = 0xFFFFFFFF
-    for value in content:
-        crc ^= value
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return crc.to_bytes(4, "little")
