@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,11 +49,18 @@ func TestDamageOnBothNodesUnderUnflushedWriteIsNotServedAfterOutage(t *testing.T
 	}
 }
 
-// The slow image keeps the secondary's part of the recovery from ending before it is killed.
+// Only the primary has the unanswered write, and the secondary's slow image delays its copy until the kill.
 func TestPrimaryServesWhenSecondaryDiesAgainAfterOutage(t *testing.T) {
 	p := startMarkedPair(t)
 	p.writeUnflushed(0, filledBlockCount, "unflushed")
+	p.setDiskFault(nodeB, powerloss.HungDisk)
+	disk, unanswered := p.OpenDisk(nodeA, "vm00"), generateBlocks("vm00", filledBlockCount, filledBlockCount, "unanswered")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, disk.Write(ctx, filledBlockCount*block.Size, unanswered))
 	p.cutPower(pairtest.Nodes...)
+	disk.Abort()
+	disk.Close()
 	p.setDiskFault(nodeB, powerloss.SlowSyncs)
 	p.StartNodes(pairtest.Nodes...)
 	require.Equal(t, nodeA, p.waitUntilServing())
@@ -61,5 +70,8 @@ func TestPrimaryServesWhenSecondaryDiesAgainAfterOutage(t *testing.T) {
 	p.RequireContent(nodeA, "vm00", 0, p.expected)
 	p.setDiskFault(nodeB, "")
 	p.StartNodes(nodeB)
-	require.Empty(t, p.requireBlocks(0, 0))
+	for id := range p.requireBlocks(0, 0) {
+		require.GreaterOrEqual(t, id.index, filledBlockCount, "an acknowledged block is reported")
+	}
+	p.RequireIdentical("vm00")
 }
