@@ -248,6 +248,7 @@ func TestInterruptedAdoptionKeepsOriginsContent(t *testing.T) {
 			c.Hosts[c.primary].Disk.SetBlock(coldPath, index, []byte{1})
 			c.Hosts[c.secondary].Disk.SetBlock(coldPath, index, []byte{byte(index % 3)})
 		}
+		c.acceptImage(c.secondary, coldPath) // That node may miss the whole command.
 		n := c.nodes[c.primary]
 		spec := admin.VolumeSpec{Name: coldVolume, Provisioning: admin.Adopted, Paths: [2]string{coldPath, coldPath}}
 		n.run(func(t *task.Task) error { return n.pair.CreateVolume(t, spec, admin.Operation{}) }, func(error) {})

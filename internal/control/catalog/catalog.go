@@ -42,10 +42,19 @@ import (
 // Entry describes one volume.
 type Entry = metadata.CatalogEntry
 
+// Creation describes a new replica.
+type Creation struct {
+	Condition volumestate.Condition
+	// ErasesImage makes the volume read as zeros. Otherwise the image keeps its bytes.
+	ErasesImage bool
+	// HasForeignContent means that an operator has accepted the image. The resync keeps and reports its differing bytes.
+	HasForeignContent bool
+}
+
 // Volume is a local volume whose files are open. Its methods run on the control loop.
 type Volume interface {
-	// CreateReplica initializes the metadata of a volume of size bytes. With erase it reads as zeros, and otherwise the image keeps its bytes.
-	CreateReplica(t *task.Task, size int64, condition volumestate.Condition, erase bool) error
+	// CreateReplica initializes the metadata of a volume of size bytes.
+	CreateReplica(t *task.Task, size int64, creation Creation) error
 	// AllocateImage fills the image of a volume that was just created with written zeros.
 	AllocateImage(t *task.Task) error
 	// OpenReplica loads the metadata of a volume of size bytes. It never writes the image.

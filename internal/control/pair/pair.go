@@ -200,6 +200,9 @@ func New(options Options) *Pair {
 		HasUndecidedReport: func(volume string, offset, length int64) bool {
 			return p.reporter.HasUndecidedReport(volume, offset, length)
 		},
+		HasAcceptedLoss: func(volume string, offset, length int64) bool {
+			return p.reporter.HasAcceptedLoss(volume, offset, length)
+		},
 		ResolveUndecidedReports: func(t *task.Task, volume string, blocks rangeset.Range) {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.ResolveUndecidedReports(t, volume, blocks); return nil })
 		},

@@ -1,6 +1,11 @@
 package pair
 
 import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/replica"
@@ -13,26 +18,48 @@ import (
 // inspectReplicas runs at the start, before the first connection.
 func (p *Pair) inspectReplicas(t *task.Task) {
 	p.startPositions = map[uint64]replica.Position{}
-	if !p.catalog.IsTrusted() {
-		p.machine.ReportPossibleRestore() // The replicas are closed.
+	if !p.catalog.IsTrusted() && p.inspectClosedReplicas(t) != nil {
+		p.machine.ReportPossibleRestore()
 	}
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
-		var isDirty bool
-		var position replica.Position
-		err := p.runOnVolume(t, v, func(*task.Task) error {
-			isDirty, position = !v.Replica.GetSets().Dirty.IsEmpty(), v.Replica.GetPosition()
-			return nil
-		})
-		if v.Replica.GetCondition() == volumestate.RolledBack {
-			p.machine.ReportPossibleRestore()
-		} else if v.IsCurrent() {
-			p.startPositions[v.entry.ID] = position
-			if isDirty && v.entry.ReadySize > 0 && !position.IsInFirstSeries() {
-				p.machine.ReportUnmirroredWrites()
-			}
+		var evidence replica.Evidence
+		err := p.runOnVolume(t, v, func(*task.Task) error { evidence = v.Replica.GetEvidence(); return nil })
+		p.applyEvidence(v.entry.ID, evidence)
+		return err
+	})
+}
+
+// inspectClosedReplicas inspects each volume that has a metadata file, on a node whose catalog opens none. An error means that evidence may be lost.
+func (p *Pair) inspectClosedReplicas(t *task.Task) error {
+	var files map[string]int64
+	if err := t.Offload(func() (err error) { files, err = p.options.Files.ListFiles(p.getMetadataPath("volumes")); return err }); err != nil {
+		return err
+	}
+	ids := map[uint64]bool{}
+	for name := range files {
+		prefix, _, _ := strings.Cut(name, ".")
+		if id, err := strconv.ParseUint(prefix, 16, 64); err == nil {
+			ids[id] = true
+		}
+	}
+	return task.ForEach(t, slices.Sorted(maps.Keys(ids)), volumeParallelism, func(t *task.Task, id uint64) error {
+		evidence, err := p.shared.Store.ReadEvidence(t, p.Scheduler, id, p.getPaths(id, "").MetadataPrefix)
+		if err == nil {
+			p.applyEvidence(id, evidence)
 		}
 		return err
 	})
+}
+
+func (p *Pair) applyEvidence(id uint64, evidence replica.Evidence) {
+	if evidence.Condition == volumestate.RolledBack {
+		p.machine.ReportPossibleRestore()
+	} else if evidence.Condition == volumestate.Current {
+		p.startPositions[id] = evidence.Position
+	}
+	if evidence.HasServedAlone {
+		p.machine.ReportUnmirroredWrites()
+	}
 }
 
 // collectPeerPositions returns peer.Hello.SyncedPositions.
@@ -49,6 +76,11 @@ func (p *Pair) detectLogRollback(syncedPositions map[uint64]uint64) {
 	for id, position := range p.startPositions {
 		if uint64(position) < syncedPositions[id] && !faultpoint.IsActive("ignore-synced-positions") {
 			p.machine.ReportLogRollback()
+		}
+	}
+	for id, position := range syncedPositions {
+		if _, isKnown := p.startPositions[id]; position > 0 && !isKnown && p.startPositions != nil && !p.catalog.IsTrusted() {
+			p.machine.ReportPossibleRestore()
 		}
 	}
 }

@@ -124,6 +124,11 @@ func (r *Reporter) HasUndecidedReport(volume string, offset, length int64) bool 
 	return len(r.log.ListUndecided(volume, offset, length)) > 0
 }
 
+// HasAcceptedLoss is divergence.Log.HasAcceptedLoss.
+func (r *Reporter) HasAcceptedLoss(volume string, offset, length int64) bool {
+	return r.log.HasAcceptedLoss(volume, offset, length)
+}
+
 // CountReports returns the number of stored reports, and of unrepaired ones.
 func (r *Reporter) CountReports() (total, unrepaired int) { return r.log.Count() }
 

@@ -178,11 +178,20 @@ func (l *Log) ListSpans() []Report {
 }
 
 // ListUndecided returns the unrepaired reports of Undecided that overlap a range of bytes. It never waits for I/O.
-func (l *Log) ListUndecided(volume string, offset, length int64) (reports []Report) {
+func (l *Log) ListUndecided(volume string, offset, length int64) []Report {
+	return l.listOverlapping(volume, offset, length, func(key groupKey) bool { return key.cause == Undecided && !key.isSettled })
+}
+
+// HasAcceptedLoss reports that a report of AcceptedLoss overlaps a range of bytes. Any goroutine may call it.
+func (l *Log) HasAcceptedLoss(volume string, offset, length int64) bool {
+	return len(l.listOverlapping(volume, offset, length, func(key groupKey) bool { return key.cause == AcceptedLoss })) > 0
+}
+
+func (l *Log) listOverlapping(volume string, offset, length int64, isSelected func(groupKey) bool) (reports []Report) {
 	l.setMutex.RLock()
 	defer l.setMutex.RUnlock()
 	for _, source := range l.set.volumes[volume] {
-		if source.cause != Undecided || source.isSettled {
+		if !isSelected(source.groupKey) {
 			continue
 		}
 		low, high := findSpans(source.spans, offset, offset+length)

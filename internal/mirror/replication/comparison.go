@@ -24,8 +24,13 @@ func (s side) getOpposite() side { return 1 - s }
 type comparison struct {
 	// roles says what each side's replica counts for.
 	roles [2]recovery.PeerRole
-	// expectsDifferences means that a replica has never held the volume, or that an operator has discarded its content.
-	expectsDifferences bool
+	// fragmentReportCount and hasVolumeReport belong to boundFragmentReports.
+	fragmentReportCount int
+	hasVolumeReport     bool
+	// isFirstCopy means that a replica has never held the volume, and has had a blank image.
+	isFirstCopy bool
+	// followsPromotion means that an operator has discarded the content of the peer.
+	followsPromotion bool
 	// unsynced holds the blocks that may differ, which keep the pair from being in sync.
 	unsynced rangeset.Set
 	// deferred holds the blocks whose record stays open on both listed nodes, because a copy is unreadable.
@@ -38,8 +43,7 @@ type comparison struct {
 
 func newComparison(own *replica.Replica, join Join) comparison {
 	c, sets := comparison{roles: join.getRoles()}, own.GetSets()
-	c.expectsDifferences = join.followsPromotion ||
-		join.Own.Condition == volumestate.NeverCopied || join.Peer.Condition == volumestate.NeverCopied
+	c.followsPromotion, c.isFirstCopy = join.followsPromotion, needsFirstCopy(join.Own) || needsFirstCopy(join.Peer)
 	c.unsynced.AddSet(sets.Dirty)
 	c.unsynced.AddSet(sets.Open)
 	if join.Peer.IsRolledBack(join.Own) {
@@ -57,11 +61,17 @@ func newComparison(own *replica.Replica, join Join) comparison {
 	return c
 }
 
+func needsFirstCopy(s *replica.Summary) bool {
+	return s.Condition == volumestate.NeverCopied && !s.HasForeignContent
+}
+
+// isListed reports that one of blocks awaits a comparison.
+func (c *comparison) isListed(blocks rangeset.Range) bool {
+	return !c.unsynced.IsEmpty() && c.unsynced.Overlaps(blocks) || !c.deferred.IsEmpty() && c.deferred.Overlaps(blocks)
+}
+
 // noteEqual reports that both nodes have the same result for blocks.
 func (c *comparison) noteEqual(blocks rangeset.Range) {
-	if c.unsynced.IsEmpty() && c.deferred.IsEmpty() {
-		return
-	}
 	for run := range c.unsynced.Runs(blocks) {
 		c.compared.Add(run)
 	}

@@ -54,7 +54,7 @@ func (j Join) getRoles() [2]recovery.PeerRole {
 	}
 	// The checksums of a replaced image still say what each block must contain, so table C takes only matching bytes.
 	hasValidSums := func(own, peer *replica.Summary) bool {
-		return j.IsUnused || own.Condition == volumestate.ImageReplaced && own.Position >= peer.PeerPosition
+		return j.IsUnused || own.Condition == volumestate.ImageReplaced && !own.IsRolledBack(peer)
 	}
 	if j.IsListed && hasValidSums(j.Own, j.Peer) {
 		roles[local] = recovery.PeerListed
@@ -98,14 +98,18 @@ func (j Join) GetSeriesStart() replica.Position {
 func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 	switch {
 	case join.Own.IsRolledBack(join.Peer):
-		v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
+		if v.IsCurrent() {
+			v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
+		}
 		err = v.SetCondition(t, volumestate.RolledBack)
 	case join.AreBothCurrent():
 		err = v.Replica.Adopt(t, join.Peer)
 	}
 	if err == nil {
-		v.Replica.NotePeerPosition(join.Peer.Position)
-		err = v.Replica.Advance(t, join.GetSeriesStart())
+		v.Replica.NotePeerPosition(join.Peer.SharedPosition)
+		v.hasOwnSeries = false
+		v.Replica.StartSharedSeries(join.GetSeriesStart())
+		err = t.AwaitError(v.Replica.Sync)
 	}
 	return v.handleDiskError(err)
 }
@@ -134,6 +138,10 @@ func (v *Volume) AttachPrimary(link *Link, join Join) {
 	if !faultpoint.IsActive("connection-stores-no-peer-position") {
 		v.Replica.NotePeerPosition(join.GetSeriesStart())
 	}
+	if v.hasOwnSeries { // The node has served alone since JoinPeer.
+		v.hasOwnSeries = false
+		v.Replica.StartSharedSeries(join.GetSeriesStart())
+	}
 	v.comparison = newComparison(v.Replica, join)
 	v.linkCount++
 	v.updateWorkingSet()
@@ -147,7 +155,7 @@ func (v *Volume) Detach() {
 		return
 	}
 	l, c, s := v.link, v.caller, v.secondary
-	v.link, v.caller, v.secondary, v.comparison, v.hasOwnSeries = nil, nil, nil, comparison{}, false
+	v.link, v.caller, v.secondary, v.comparison = nil, nil, nil, comparison{}
 	v.updateWorkingSet()
 	l.close(c != nil && c.hasWrites())
 	if c != nil {
@@ -203,6 +211,11 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 
 // reservePosition returns the position of a request that is sent or logged before the next write.
 func (v *Volume) reservePosition() replica.Position {
+	if v.link == nil && !v.hasOwnSeries {
+		v.hasOwnSeries = true
+		v.Replica.StartOwnSeries()
+		v.updateWorkingSet()
+	}
 	v.Replica.Reach(v.Replica.GetPosition() + 1)
 	return v.Replica.GetPosition()
 }

@@ -9,6 +9,7 @@ import (
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/replica"
+	"twindisk/internal/storage/wal"
 )
 
 // operation is one guest request on the primary. All volumes reuse the same operations, whose callbacks are bound once.
@@ -54,7 +55,9 @@ type operationState struct {
 	err                    error
 	abortCount             uint64
 	holdsLock, inSendOrder bool
-	isFUA                  bool
+	// logEnd is what the witness must hold before a sole node acknowledges a flush or a FUA write.
+	logEnd wal.Offset
+	isFUA  bool
 	// failedDecisionCount counts the decisions that have left an open record under the write.
 	failedDecisionCount int
 	// rewrittenBlocks is the result of findRewrittenBlocks when the request was admitted.

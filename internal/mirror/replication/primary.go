@@ -13,7 +13,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/replica"
-	"twindisk/internal/storage/wal"
 )
 
 // primary executes the guests' writes, zeroings and flushes on both nodes.
@@ -48,8 +47,6 @@ type attempt struct {
 	isMirrored   bool
 	step         attemptStep
 	localErr     error
-	// logEnd is what the witness must hold before a sole node acknowledges a flush or a FUA write.
-	logEnd wal.Offset
 }
 
 // attemptStep is the progress of an attempt on this node.
@@ -61,7 +58,7 @@ const (
 	stepWritten
 	// stepSyncing lasts until the close entries are durable. Only a flush and a sole node's write need it.
 	stepSyncing
-	// stepClosed lasts until the peer, the witness and the lease permit the acknowledgement.
+	// stepClosed lasts until the peer and the lease permit the acknowledgement.
 	stepClosed
 )
 
@@ -155,7 +152,7 @@ func (p *primary) startAttempt(op *operation) {
 	} else {
 		p.startedWriteCount++
 		p.diskOperationCount++
-		op.header.Position = v.Replica.GetPosition() + 1
+		op.header.Position = v.reservePosition()
 		op.write.Record = replica.Record{Position: op.header.Position, Blocks: op.header.Blocks, Sums: op.getSums()}
 		op.write.Data, op.write.KeepAllocated = op.data, op.header.Flags&wire.KeepAllocated != 0
 		v.Replica.Append(&op.write)
@@ -190,8 +187,6 @@ func (p *primary) advance(op *operation) {
 		p.resolveFailure(op)
 	case op.step == stepWritten:
 		p.closeRecord(op)
-	case op.needsPublication() && !v.shared.isPublished(op.logEnd):
-		v.awaitPublication()
 	// A listed peer that has completed the write cannot have taken over. An excluded one proves nothing.
 	case op.isMirrored && (!v.policy.IsSoleAuthority || faultpoint.IsActive("acknowledge-mirrored-without-lease")) || v.hasLease():
 		p.finishAttempt(op, nil)
@@ -206,7 +201,9 @@ func (p *primary) closeRecord(op *operation) {
 	v.Replica.CloseRecord(op.header.Position, !op.isMirrored)
 	if op.isMirrored {
 		v.caller.scheduleClose()
-		v.comparison.noteEqual(op.header.Blocks)
+		if v.comparison.isListed(op.header.Blocks) {
+			v.markCompared(op.header.Blocks, false)
+		}
 	}
 	if v.policy.IsSoleAuthority && !faultpoint.IsActive("acknowledge-before-close") {
 		p.startSync(op)
@@ -214,11 +211,6 @@ func (p *primary) closeRecord(op *operation) {
 		op.step, op.logEnd = stepClosed, v.Replica.GetLogEnd()
 		p.advance(op)
 	}
-}
-
-// needsPublication reports that only the witness could show a restore that undoes op.
-func (op *operation) needsPublication() bool {
-	return (op.isFlush() && !op.request.IsBarrier || op.isFUA) && op.volume.policy.PublishesFlushes && !faultpoint.IsActive("flush-before-publication")
 }
 
 // resolveFailure decides the result of an attempt that has failed on either node.
@@ -242,10 +234,13 @@ func (p *primary) resolveFailure(op *operation) {
 
 // abandonRecord schedules the decision about the blocks of op, since either node may hold the write or a part of it.
 func (v *Volume) abandonRecord(op *operation) {
-	v.Replica.Abandon(op.header.Position)
 	if v.caller != nil {
 		v.comparison.unsynced.Add(op.header.Blocks)
 	}
+	if v.caller != nil && !v.primary.isRestarting { // It precedes the ClosedPosition that passes the record.
+		v.caller.notify(wire.Header{Type: wire.Abandon, Position: op.header.Position})
+	}
+	v.Replica.Abandon(op.header.Position)
 }
 
 func (p *primary) pollLease() {
@@ -273,7 +268,7 @@ func (p *primary) listStarted() []*operation {
 	return slices.SortedFunc(slices.Values(p.started), func(a, b *operation) int { return cmp.Compare(a.number, b.number) })
 }
 
-// resume moves every operation on after a change of policy, or a publication.
+// resume moves every operation on after a change of policy.
 func (p *primary) resume() {
 	lastNumber := p.attemptCount
 	for _, op := range p.listStarted() {

@@ -130,6 +130,9 @@ func (s *secondary) startRequest(f *frame) {
 	switch header.Type {
 	case wire.Close:
 		s.link.release(f)
+	case wire.Abandon:
+		own.Abandon(header.Position)
+		s.link.release(f)
 	case wire.Compared:
 		if header.Flags&wire.Hole != 0 {
 			own.AcceptHole(header.Blocks)

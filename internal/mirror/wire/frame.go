@@ -31,6 +31,8 @@ const (
 	Advance
 	// Close carries only a ClosedPosition. It gets no reply.
 	Close
+	// Abandon states that the write at Position has failed on the primary, so its record stays open. It gets no reply.
+	Abandon
 	// Compared states that a range is equal on both nodes. It gets no reply.
 	Compared
 	// Examine asks for a description of each block, with Argument as the digest seed.
@@ -160,7 +162,7 @@ func (h *Header) isWellFormed() bool {
 		return isChunk && h.PayloadLength == 0
 	case Zero, Map, Screen, Compared:
 		return count > 0 && h.PayloadLength == 0
-	case Flush, Advance, Close:
+	case Flush, Advance, Close, Abandon:
 		return h.PayloadLength == 0
 	case Done:
 		return h.PayloadLength <= block.MaxChunkSize

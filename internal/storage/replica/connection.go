@@ -16,6 +16,10 @@ type Summary struct {
 	// Position is the replica's highest one, and PeerPosition the highest that its peer has held durably.
 	Position     Position `json:"position"`
 	PeerPosition Position `json:"peer_position"`
+	// SharedPosition is Position without the writes that the replica has since served alone, which could hide a rollback.
+	SharedPosition Position `json:"shared_position"`
+	// HasForeignContent is that of the Layout with which a replica that is not current was created.
+	HasForeignContent bool `json:"has_foreign_content,omitzero"`
 	// Open holds the open records, in the order of their positions.
 	Open []Record `json:"open"`
 	// Dirty is too large for JSON.
@@ -24,7 +28,7 @@ type Summary struct {
 
 // IsRolledBack reports that the replica of s lacks records that it had made durable, according to peer.
 func (s *Summary) IsRolledBack(peer *Summary) bool {
-	return !NeedsFullComparison(s.Condition) && s.Position < peer.PeerPosition && !faultpoint.IsActive("ignore-peer-position")
+	return s.SharedPosition < peer.PeerPosition && !faultpoint.IsActive("ignore-peer-position")
 }
 
 // CollectDifferences returns the blocks in which the replica of s may differ from its peer's.
@@ -43,7 +47,8 @@ func (r *Replica) GetSummary(t *task.Task) (Summary, error) {
 			return Summary{}, err
 		}
 	}
-	summary := Summary{Condition: r.state.Condition, Position: r.position, PeerPosition: r.GetPeerPosition(), Dirty: *r.state.Dirty.Clone()}
+	summary := Summary{Condition: r.state.Condition, Position: r.position, SharedPosition: r.getSharedPosition(), PeerPosition: r.GetPeerPosition(), Dirty: *r.state.Dirty.Clone()}
+	summary.HasForeignContent = r.state.HasForeignContent
 	for _, found := range r.open.records {
 		summary.Open = append(summary.Open, found.Record)
 	}
@@ -87,6 +92,23 @@ func (r *Replica) NotePeerPosition(position Position) {
 
 // GetPeerPosition returns the highest argument of NotePeerPosition. Any goroutine may call it.
 func (r *Replica) GetPeerPosition() Position { return Position(r.peerPosition.Load()) }
+
+func (r *Replica) getSharedPosition() Position {
+	if r.state.OwnSeriesStart == 0 {
+		return r.position
+	}
+	return Position(r.state.OwnSeriesStart) - seriesGap
+}
+
+// StartOwnSeries precedes the writes of a node that serves alone, whose positions the peer has never seen.
+func (r *Replica) StartOwnSeries() {
+	r.commitEntry(entry{kind: kindOwnSeries, position: r.position.GetNextSeries()})
+}
+
+// StartSharedSeries makes later writes use positions above position, once the peer's summary has shown whether the replica is rolled back.
+func (r *Replica) StartSharedSeries(position Position) {
+	r.commitEntry(entry{kind: kindSharedSeries, position: position})
+}
 
 // Advance durably makes later writes use positions above position.
 func (r *Replica) Advance(t *task.Task, position Position) error {

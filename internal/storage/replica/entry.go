@@ -20,6 +20,8 @@ const (
 	kindHole
 	kindDirty
 	kindFinish
+	kindOwnSeries
+	kindSharedSeries
 )
 
 type entryFlags uint8
@@ -35,7 +37,7 @@ const (
 
 var allowedFlags = map[entryKind]entryFlags{
 	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad,
-	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0,
+	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindOwnSeries: 0, kindSharedSeries: 0,
 }
 
 const (

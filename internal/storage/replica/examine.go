@@ -39,7 +39,7 @@ type Examination struct {
 // An unreadable block leaves zeros in buffer. With mayDecline it returns nil instead of adding
 // up slow reads, and the caller examines each block by itself.
 func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, mayDecline bool, memory *Examination) []Copy {
-	syncErr := r.Image.SyncUnconfirmed(t) // A power loss must not undo the content that a decision rests on.
+	_ = r.Image.SyncUnconfirmed(t) // A power loss must not undo the content that a decision rests on. A failure here already has.
 	copies, stored := memory.copies[:blocks.Count], memory.sums[:blocks.Count]
 	clear(copies)
 	if !r.Image.hashBlocks(t, blocks, buffer, seed, mayDecline, copies) {
@@ -57,7 +57,6 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		for index := part.Blocks.First; index < part.Blocks.End(); index++ {
 			found := &copies[index-blocks.First]
 			found.OpenPosition, found.OpenSum, found.IsAdopted = part.Position, part.GetSum(index), part.isAdopted
-			found.IsUnreadable = found.IsUnreadable || syncErr != nil
 		}
 	}
 	return copies

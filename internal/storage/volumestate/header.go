@@ -66,6 +66,8 @@ type Header struct {
 	// known to hold.
 	Position     uint64 `json:"position"`
 	PeerPosition uint64 `json:"peer_position"`
+	// OwnSeriesStart is the position at which the replica has first served alone since its latest connection, or 0.
+	OwnSeriesStart uint64 `json:"own_series_start,omitzero"`
 	// ReplayOffset is the offset in the node's log from which records still apply to this state.
 	ReplayOffset uint64 `json:"replay_offset"`
 	// LogRun and LogOffset are a position that the node's log had durably reached.
@@ -73,6 +75,8 @@ type Header struct {
 	LogOffset uint64 `json:"log_offset"`
 	// NewestWrites holds a closed write's first block plus 1, at the index of its position modulo the length.
 	NewestWrites [32]uint32 `json:"newest_writes"`
+	// HasForeignContent means that the image of a NeverCopied replica was not blank.
+	HasForeignContent bool `json:"has_foreign_content,omitzero"`
 	// Image is the file for which the state was created, unless an operator has named that.
 	Image     ImageFile `json:"image,omitzero"`
 	Stage     Stage     `json:"stage,omitzero"`

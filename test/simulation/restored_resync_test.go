@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/platform/store"
+	"twindisk/test/simulation/world"
+)
+
+func (c *scenario) requireEqualColdBlock() {
+	isEqual := bytes.Equal(c.Hosts[nodeA].Disk.GetCurrentBlock(coldPath, 0), c.Hosts[nodeB].Disk.GetCurrentBlock(coldPath, 0))
+	require(isEqual, "the pair is in sync, and its copies of block 0 differ")
+}
+
+// No dirty set names a block whose open record a resync has settled.
+func TestTargetIsRestoredToBeforeSettlementOfOpenRecord(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 5*time.Second)
+		source, target := c.Hosts[c.primary].Disk, c.Hosts[c.secondary].Disk
+		a := c.nodes[c.primary].attachments[coldVolume]
+		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
+		isWritten := false
+		source.OnApply = func(path string, op *store.Op) { isWritten = isWritten || path == coldPath && op.Kind == store.Write }
+		require(c.RunUntil(time.Second, func() bool { return isWritten }), "the write has not reached the image")
+		c.crash(c.primary)
+		target.Faults = world.DiskFaults{PathSuffix: coldPath, WriteDelay: 100 * time.Millisecond}
+		c.start(c.secondary)
+		c.start(c.primary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return c.getStatus(c.primary).Resync.Running }), "no resync")
+		c.RunFor(30 * time.Millisecond)
+		c.takeSnapshot(c.secondary)
+		c.waitUntil(recoveryTimeout, "exported", func() bool { return c.nodes[c.primary].attachments[coldVolume] != nil })
+		requireNoError(c.readColdBlock(0))
+		c.cutPower(c.secondary)
+		target.Restore(*c.snapshots[c.secondary])
+		target.Faults = world.DiskFaults{}
+		c.start(c.secondary)
+		c.awaitInSync()
+		c.requireEqualColdBlock()
+	})
+}
+
+// Service alone raises the position above the one that the peer knows.
+func TestRestoredSourceRestartsTwiceBeforeItsTargetReturns(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		const writeCount = 1000
+		c.writeWithoutSecondary()
+		c.createVolume("bulk", writeCount*bulkStride*block.Size)
+		for index := range int64(writeCount) {
+			requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
+		}
+		source, target := c.Hosts[c.primary].Disk, c.Hosts[c.secondary].Disk
+		c.delayDisk(c.secondary, 20*time.Millisecond)
+		c.start(c.secondary)
+		c.waitUntil(recoveryTimeout, "partly copied", func() bool { return len(target.ListDataBlocks(getImagePath("bulk"))) > writeCount/2 })
+		c.takeSnapshot(c.primary)
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 5, 1))
+		c.RunFor(70 * time.Millisecond)
+		c.cutPower(c.primary)
+		c.crash(c.secondary)
+		source.Restore(*c.snapshots[c.primary])
+		target.Faults = world.DiskFaults{}
+		for range 2 {
+			c.start(c.primary)
+			if !c.RunUntil(30*time.Second, func() bool {
+				return c.getStatus(c.primary).Serving && c.nodes[c.primary].attachments[coldVolume] != nil
+			}) {
+				return // The witness has exposed the restore.
+			}
+			requireNoError(c.writeBlocks(c.primary, coldVolume, 9, 1))
+			c.RunFor(time.Second)
+			c.crash(c.primary)
+		}
+		c.start(c.primary)
+		c.start(c.secondary)
+		if c.RunUntil(recoveryTimeout, c.isInSync) {
+			require(bytes.Equal(source.GetCurrentBlock(coldPath, 5), target.GetCurrentBlock(coldPath, 5)), "the pair is in sync, and its copies of block 5 differ")
+		}
+	})
+}
