@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// wideVolumeSize holds many regions, each with one cold block.
-	wideVolumeSize = 6 << 30
-	regionBlocks   = 512 << 20 / block.Size
+	// wideVolumeSize holds four segments of the checksum table, and many regions, each with one cold block.
+	wideVolumeSize = 504 << 20
+	regionBlocks   = 42 << 20 / block.Size
 	// unwrittenBlock is a hole that only faults change.
-	unwrittenBlock = 3*regionBlocks + 5000
+	unwrittenBlock = 3*regionBlocks + 2500
 )
 
 // checkedRun is a pair with cold data beside its hot blocks, whose outcome an oracle decides.

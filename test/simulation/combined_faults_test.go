@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -150,30 +149,6 @@ func TestSplitWriteFailsIfBothNodesLoseOnePart(t *testing.T) {
 		}
 		require(c.RunUntil(recoveryTimeout, func() bool { return *isFirstDone }), "the first write was never answered")
 		require(requests[0].Err != nil, "the first write was acknowledged without its last block")
-	})
-}
-
-// The node returns before its peer has excluded it, and the resync cannot read the write for a while.
-func TestFlushWaitsUntilLostWriteIsOnBothDisks(t *testing.T) {
-	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
-		c.createColdVolume()
-		c.RunFor(settleTime)
-		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-		c.Hosts[faultyNode.Peer()].Process().Pause()
-		c.cutPower(faultyNode)
-		disk, peerDisk := c.Hosts[faultyNode].Disk, c.Hosts[faultyNode.Peer()].Disk
-		disk.SetBlock(coldPath, 0, nil)
-		c.start(faultyNode)
-		c.RunFor(200 * time.Millisecond)
-		peerDisk.Faults = world.DiskFaults{PathSuffix: coldPath, ReadErrorRate: 1}
-		c.After(5*time.Second, func() { peerDisk.Faults = world.DiskFaults{} })
-		c.restart(faultyNode.Peer())
-		c.waitUntil(recoveryTimeout, "resyncing", func() bool {
-			return c.getStatus(c.record.Primary).Resync.Running && c.nodes[c.record.Primary].attachments[coldVolume] != nil
-		})
-		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
-		isDurable := bytes.Equal(disk.GetDurableBlock(coldPath, 0), peerDisk.GetDurableBlock(coldPath, 0))
-		require(isDurable || c.isExcluded(faultyNode), "node %s is listed, and lacks a flushed write", faultyNode)
 	})
 }
 

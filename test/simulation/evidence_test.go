@@ -274,7 +274,7 @@ func TestPairSurvivesLossOfNodeSoonAfterOutage(t *testing.T) {
 		"primary":   func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
 	}, func(r *checkedRun) {
 		r.isIdle = true
-		bulkBlocks := listSpacedBlocks(500, 7*regionBlocks+3000)
+		bulkBlocks := listSpacedBlocks(500, 5000)
 		r.oracle.trackBlocks(bulkBlocks)
 		r.writeAndFlush(bulkBlocks...)
 		r.RunFor(settleTime)

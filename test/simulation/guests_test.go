@@ -24,7 +24,7 @@ const (
 
 var (
 	volumeNames = []string{"vm00", "vm01"}
-	areaOffsets = []int64{0, volumeSize - areaBlocks*block.Size}
+	areaOffsets = []int64{0, 160<<20 - areaBlocks*block.Size}
 )
 
 // guests runs a VM on every volume of whichever node offers it, also on one that

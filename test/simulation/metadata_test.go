@@ -87,7 +87,13 @@ func TestUnusableMetadataStopsNode(t *testing.T) {
 				faultyNode := block.NodeID(c.Random.IntN(2))
 				c.stop(faultyNode)
 				c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(faultyNode) })
-				c.editFirstBlock(faultyNode, test.suffix, test.edit)
+				disk := c.Hosts[faultyNode].Disk
+				for _, index := range disk.ListDataBlocks(test.suffix) {
+					if content := slices.Clone(disk.GetCurrentBlock(test.suffix, index)); string(content[:3]) == "TWD" {
+						test.edit(content)
+						disk.SetBlock(test.suffix, index, content)
+					}
+				}
 				c.requireStartError(faultyNode, test.phrase)
 				c.Hosts[faultyNode].Disk.Wipe()
 				c.requireRecovery()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 	"twindisk/test/simulation/world"
 )
 
@@ -81,8 +82,8 @@ func TestReadSucceedsAfterFailedLogWriteDuringResync(t *testing.T) {
 	})
 }
 
-// Only the primary records the write. The truncation makes every block of the secondary unresolved, and its new process cannot show that it has lost no record.
-func TestBadSectorIsReadFromPeerDuringResyncOfTruncatedImage(t *testing.T) {
+// Only the primary records the write. The truncation makes the secondary no source, so both nodes have a storage fault.
+func TestBadSectorIsUnreadableDuringResyncOfTruncatedImage(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createColdVolume()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 2)) // The truncation removes the second block.
@@ -103,8 +104,10 @@ func TestBadSectorIsReadFromPeerDuringResyncOfTruncatedImage(t *testing.T) {
 		c.start(c.secondary)
 		c.start(c.primary)
 		c.awaitPrimaryExport(coldVolume)
-		requireNoError(c.readColdBlock(faultyBlock))
+		require(c.readColdBlock(faultyBlock) != nil, "block %d was served from a replaced image", faultyBlock)
 		c.awaitInSync()
+		scope := admin.Scope{Volume: coldVolume, Offset: faultyBlock * block.Size, Length: block.Size}
+		c.repair(admin.RepairSpec{Scope: scope, Source: c.secondary, AcceptsLoss: true, OverwritesUnreadable: true})
 		requireNoError(c.readColdBlock(faultyBlock))
 		c.awaitRepairs()
 	})

@@ -106,6 +106,9 @@ func (o *oracle) trackBlocks(indexes []int64) {
 
 func (o *oracle) trackVolumeBlocks(volume string, indexes []int64) {
 	for _, index := range indexes {
+		if slices.ContainsFunc(o.blocks[volume], func(b *blockState) bool { return b.index == index }) {
+			continue
+		}
 		b := &blockState{volume: volume, index: index}
 		for _, id := range bothNodes {
 			b.copies[id] = copyState{content: zeroContent, causes: map[divergence.Cause]bool{}}

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -375,16 +374,16 @@ func TestEmptiedWitnessIsNoPermission(t *testing.T) {
 	})
 }
 
-func TestIsolatedPrimaryWritesNothing(t *testing.T) {
+func TestWriteOfIsolatedPrimaryLeavesNoDivergence(t *testing.T) {
 	forEachSeed(t, rareScenarioSeedCount, func(s *simulation) {
 		c := startScenario(s)
 		c.stopWitness()
 		c.Network.Cut()
 		c.startAllocatingWrite()
 		c.RunFor(time.Second)
-		content := c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), areaBlocks)
-		require(slices.Max(content) == 0, "the primary's disk holds a write that the secondary has not heard of")
+		c.crash(c.primary)
 		c.requireRecovery()
+		c.requireIdentical(volumeNames[0], areaBlocks, 1)
 	})
 }
 

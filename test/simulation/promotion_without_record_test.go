@@ -32,7 +32,9 @@ func (c *scenario) requireRefusalWithoutRecord(failWitness func()) {
 func (c *scenario) requireRecoveryByPromotion() {
 	requireNoError(c.runCommand(c.secondary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 	c.startRejoin()
-	c.requireRecovery(divergence.ForcedPromotion, divergence.Unverified)
+	c.awaitInSync()
+	c.releaseLostBlocks() // The checksums belonged to the lost superblock.
+	c.requireRecovery(divergence.ForcedPromotion, divergence.NoGoodCopy, divergence.AcceptedLoss)
 }
 
 func TestPromotionWithoutRecordWaitsForWitness(t *testing.T) {

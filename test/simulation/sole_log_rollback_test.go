@@ -6,11 +6,15 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/pair"
 )
 
 // The backup has the current checkpoint number. Only the excluded peer knows a later flush, whose position further writes would pass.
 func TestExcludedPeerExposesSoleNodeBeforeItServes(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		// Otherwise no flush succeeds without the witness.
+		s.configure = func(options *pair.Options) { options.HasLocalDegradedFlush = true }
+		c := startScenario(s)
 		c.isIdle = true
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 5*time.Second)

@@ -42,8 +42,7 @@ func TestBadSectorUnderUnansweredWriteIsRepairedAfterEarlierOutage(t *testing.T)
 	})
 }
 
-// This is an open bug. A rolled-back log file of the secondary leaves the same evidence of a write that was acknowledged.
-func TestBadSectorStaysUnreadableBesideWriteThatStartedWithoutPeer(t *testing.T) {
+func TestBadSectorIsRepairedBesideWriteThatStartedWithoutPeer(t *testing.T) {
 	for name, getNode := range map[string]func(r *checkedRun) block.NodeID{
 		"primary":   func(r *checkedRun) block.NodeID { return r.primary },
 		"secondary": func(r *checkedRun) block.NodeID { return r.secondary },
@@ -64,7 +63,7 @@ func TestBadSectorStaysUnreadableBesideWriteThatStartedWithoutPeer(t *testing.T)
 				r.Witness.SetDown(false)
 				r.startBothNodes()
 				r.RunFor(15 * time.Second)
-				require(r.readBlock(b) != nil, "block %d was served beside an unreadable copy that may hold a later write", b.index)
+				requireNoError(r.readBlock(b))
 			})
 		})
 	}

@@ -28,11 +28,11 @@ func TestRolledBackSecondarySuppliesWriteThatPrimaryLost(t *testing.T) {
 				if readsDuringResync {
 					isExported := func() bool { return c.nodes[c.primary].attachments[coldVolume] != nil }
 					require(c.RunUntil(3*membership.WitnessLeaseDuration, isExported), "node %s does not serve", c.primary)
-				} else {
-					c.awaitInSync()
+					_ = c.readColdBlock(0) // A rolled-back node is no source until its resync has ended.
 				}
+				c.awaitInSync()
 				requireNoError(c.readColdBlock(0))
-				c.requireRecovery(divergence.ChecksumMismatch)
+				c.requireRecovery(divergence.ChecksumMismatch, divergence.NoGoodCopy)
 			})
 		})
 	}

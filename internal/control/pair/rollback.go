@@ -37,9 +37,9 @@ func (p *Pair) inspectReplicas(t *task.Task) {
 
 // collectPeerPositions returns peer.Hello.SyncedPositions.
 func (p *Pair) collectPeerPositions() map[uint64]uint64 {
-	positions := make(map[uint64]uint64, len(p.volumes))
+	positions := p.shared.Store.CollectPeerPositions()
 	for _, v := range p.volumes {
-		positions[v.entry.ID] = uint64(v.Replica.GetPeerPosition())
+		positions[v.entry.ID] = max(positions[v.entry.ID], uint64(v.Replica.GetPeerPosition()))
 	}
 	return positions
 }

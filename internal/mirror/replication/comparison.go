@@ -28,7 +28,7 @@ type comparison struct {
 	expectsDifferences bool
 	// unsynced holds the blocks that may differ, which keep the pair from being in sync.
 	unsynced rangeset.Set
-	// deferred holds the blocks whose record stays open on both listed nodes, because a copy is unreadable.
+	// deferred holds the blocks that stay open or dirty beyond the resync, because a copy is unreadable.
 	deferred rangeset.Set
 	// peerOpen holds the blocks for which a listed peer has an open record.
 	peerOpen rangeset.Set

@@ -40,6 +40,8 @@ type plan struct {
 	// cause is that of the report, if any.
 	cause     divergence.Cause
 	isDamaged [2]bool
+	// hasMismatch means that the cause is a read error, and that the other copy fails its own checksum.
+	hasMismatch bool
 	// isUnsynced means that the block awaits a comparison.
 	isUnsynced bool
 	// isOpen means that a listed node has an open record of the block.
@@ -151,6 +153,9 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	isClosed := false
 	for _, s := range listed {
 		found := &b.copies[s]
+		if found.MayBeVolatile { // No decision may rest on it, and nothing is known to be damaged.
+			return plan{verdict: postpone}, input.New
+		}
 		added := recovery.OpenCopy{Content: found.Content, IsUnreadable: found.IsUnreadable, IsBad: found.IsBad, Expected: found.Stored}
 		if found.OpenPosition != newest {
 			added.Record, isClosed = recovery.Closed, true
@@ -246,6 +251,9 @@ func planFailure(b *examinedBlock, result verdict, expected checksum.Sum) plan {
 	}
 	for _, s := range b.sides {
 		p.isDamaged[s] = b.copies[s].IsUnreadable || p.cause == divergence.NoGoodCopy && b.copies[s].Content != expected
+		found := &b.copies[s]
+		p.hasMismatch = p.hasMismatch || p.cause == divergence.ReadError && !found.IsUnreadable && !found.IsBad &&
+			found.OpenPosition == 0 && found.Stored < checksum.Lost && found.Content != found.Stored && found.Content != expected
 	}
 	return p
 }

@@ -309,11 +309,13 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 
 // finishComparison follows the execution of run.
 func (r *reconciliation) finishComparison(run plannedRun) {
+	// The target lacks the block, so it stays dirty until the source can read it.
+	awaitsSource := run.verdict == reject && run.cause == divergence.ReadError && run.isDamaged[r.getAuthority()]
 	switch c := &r.volume.comparison; {
 	case r.checkLink() != nil || r.caller == nil || !run.isUnsynced:
-	case run.verdict != postpone:
+	case run.verdict != postpone && !awaitsSource:
 		r.volume.markCompared(run.blocks, false)
-	case r.job.IsLastAttempt && run.isOpen:
+	case r.job.IsLastAttempt && run.isOpen || awaitsSource:
 		c.unsynced.Remove(run.blocks)
 		c.deferred.Add(run.blocks)
 	}
@@ -335,6 +337,10 @@ func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun
 func (r *reconciliation) addReport(run plannedRun, isRepaired bool) {
 	if run.cause != "" {
 		r.outcome.Reports = append(r.outcome.Reports, r.newReport(run, isRepaired))
+	}
+	if run.hasMismatch {
+		run.cause, run.isDamaged = divergence.ChecksumMismatch, [2]bool{!run.isDamaged[local], !run.isDamaged[remote]}
+		r.outcome.Reports = append(r.outcome.Reports, r.newReport(run, false))
 	}
 }
 

@@ -121,7 +121,7 @@ func (r *reconciliation) settle(t *task.Task, s side, run plannedRun, content []
 		return err
 	}
 	settlement := newSettlement(&header, sums, content)
-	settlement.IsAlone = r.caller == nil && (run.isOpen || run.acceptsLoss)
+	settlement.IsAlone = r.caller == nil && (run.isOpen || run.verdict == useSource)
 	v.primary.diskOperationCount++
 	defer v.primary.endDiskOperation()
 	if err := v.Replica.Settle(t, settlement); err != nil {

@@ -19,6 +19,7 @@ func AppendCopies(payload []byte, copies []replica.Copy) []byte {
 	for _, found := range copies {
 		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Content, found.Stored, found.OpenSum})
 		flags := encodeBool(found.IsUnreadable) | encodeBool(found.IsBad)<<1 | encodeBool(found.IsDirty)<<2 | encodeBool(found.IsAdopted)<<3
+		flags |= encodeBool(found.MayBeVolatile) << 4
 		payload = append(binary.LittleEndian.AppendUint64(payload, uint64(found.OpenPosition)), flags)
 	}
 	return payload
@@ -36,6 +37,7 @@ func DecodeCopies(copies []replica.Copy, payload []byte, count int64) ([]replica
 			Digest: [16]byte(encoded), Content: decodeSum(encoded[16:]), Stored: decodeSum(encoded[20:]), OpenSum: decodeSum(encoded[24:]),
 			OpenPosition: replica.Position(binary.LittleEndian.Uint64(encoded[28:])),
 			IsUnreadable: flags&1 != 0, IsBad: flags&2 != 0, IsDirty: flags&4 != 0, IsAdopted: flags&8 != 0,
+			MayBeVolatile: flags&16 != 0,
 		})
 	}
 	return copies, nil

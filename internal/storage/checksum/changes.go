@@ -74,7 +74,7 @@ func (t *Table) recordSegment(index int) {
 	}
 }
 
-// ApplyChanges applies a result of FlushChanges. It follows Open, and precedes any other use of the table.
+// ApplyChanges applies a result of FlushChanges. It follows Open and SuspendWriteBack, and precedes any other use.
 // After an error the table can only be closed.
 func (t *Table) ApplyChanges(content []byte) error {
 	content, err := t.decodeHeader(content)

@@ -307,6 +307,15 @@ func (w *writeBack) finishWriteBack(isDurable bool, err error) {
 	table.finishOperation()
 }
 
+// SuspendWriteBack keeps other tables' updates from starting a write-back of this one, until resume is called.
+func (t *Table) SuspendWriteBack() (resume func()) {
+	t.awaitsRetry = true
+	return func() {
+		t.awaitsRetry = false
+		t.startWriteBack()
+	}
+}
+
 // scheduleRetry suspends write-back for retryDelay. A request of the cache stays
 // unfinished meanwhile, or the cache would repeat it at once.
 func (t *Table) scheduleRetry(cause error) {

@@ -224,7 +224,7 @@ func TestOpenQuestions(t *testing.T) {
 			},
 			convertedVolume{Dirty: one, Bad: one},
 		},
-		"since a crash":              {func(f *fixture) { f.setBlockSets(one, nil, 0) }, convertedVolume{Dirty: one}},
+		"since a crash": {func(f *fixture) { f.setBlockSets(one, nil, 0) }, convertedVolume{Dirty: one}},
 		"never-copied": {
 			func(f *fixture) { f.setBlockSets(one, nil, defectOutdated) },
 			convertedVolume{Condition: volumestate.NeverCopied, Dirty: whole},

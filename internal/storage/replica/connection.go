@@ -80,8 +80,12 @@ func (r *Replica) isValid(record Record) bool {
 
 // NotePeerPosition records that the peer durably holds position. The next entry stores that.
 func (r *Replica) NotePeerPosition(position Position) {
-	if position > r.GetPeerPosition() {
-		r.peerPosition.Store(uint64(position))
+	if position <= r.GetPeerPosition() {
+		return
+	}
+	r.peerPosition.Store(uint64(position))
+	if slot := r.peerSlot.Load(); slot != nil && !faultpoint.IsActive("run-directory-lacks-peer-position") {
+		slot.position.Store(uint64(position))
 	}
 }
 

@@ -24,7 +24,9 @@ type Copy struct {
 	OpenPosition Position
 	OpenSum      checksum.Sum
 	// IsAdopted means that the open record is from the peer's log.
-	IsAdopted                    bool
+	IsAdopted bool
+	// MayBeVolatile means that the block has an open record, and that the image could not be synced.
+	MayBeVolatile                bool
 	IsUnreadable, IsBad, IsDirty bool
 }
 
@@ -57,7 +59,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		for index := part.Blocks.First; index < part.Blocks.End(); index++ {
 			found := &copies[index-blocks.First]
 			found.OpenPosition, found.OpenSum, found.IsAdopted = part.Position, part.GetSum(index), part.isAdopted
-			found.IsUnreadable = found.IsUnreadable || syncErr != nil
+			found.MayBeVolatile = syncErr != nil
 		}
 	}
 	return copies

@@ -69,6 +69,7 @@ func (r *Replica) load(t *task.Task, body func(t *task.Task, tableID uint64) err
 		tableID := r.store.options.Random()
 		err := t.Call(r.Scheduler, func(t *task.Task) error { return body(t, tableID) })
 		if err == nil {
+			r.peerSlot.Store(r.store.claimPeerSlot(r.volumeID))
 			r.store.replicas = append(r.store.replicas, r)
 		}
 		return err

@@ -75,7 +75,8 @@ func (d *Read) checkContent() ReadResult {
 	if d.disk.Err != nil {
 		return ReadFailed
 	}
-	if d.replica.open.blocks.Overlaps(d.getBlocks()) {
+	// The decision about a bad block also repairs the peer's copy.
+	if d.replica.open.blocks.Overlaps(d.getBlocks()) || d.replica.state.Bad.Overlaps(d.getBlocks()) {
 		return ReadMismatches
 	}
 	for index, stored := range d.lookup.Sums {

@@ -74,6 +74,8 @@ type Replica struct {
 	position Position
 	// peerPosition is the highest position that the peer is known to hold durably.
 	peerPosition atomic.Uint64
+	// peerSlot is nil unless the replica is open.
+	peerSlot atomic.Pointer[peerSlot]
 	// pending holds the records from Append until they are closed or abandoned, in the order of their positions.
 	pending fifo.Queue[pendingRecord]
 	open    openRecords

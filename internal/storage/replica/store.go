@@ -69,8 +69,9 @@ type Store struct {
 	// summary describes the log at OpenStore.
 	summary wal.Summary
 
-	// mutex guards unreplayed.
-	mutex sync.Mutex
+	// mutex guards unreplayed, and the end of peerRegion.
+	mutex      sync.Mutex
+	peerRegion []byte
 	// unreplayed holds, for each volume, the entries that OpenStore has read.
 	unreplayed map[uint64]volumeLog
 
@@ -116,6 +117,9 @@ func OpenStore(t *task.Task, scheduler *task.Scheduler, options Options) (*Store
 		Stall: &s.Stall, OnError: s.handleLogError, OnPressure: s.handlePressure,
 	}
 	return s, t.Call(scheduler, func(t *task.Task) (err error) {
+		if err := s.mapPeerSlots(t); err != nil {
+			return err
+		}
 		var decodeErr error
 		s.log, s.summary, err = wal.Open(t, scheduler, logOptions, func(found wal.Entry) {
 			decoded, err := decodeEntry(found.Data)
@@ -290,6 +294,7 @@ func (s *Store) forgetUnreplayed() {
 
 // removeReplica follows the last use of r. Its entries may then be retired.
 func (s *Store) removeReplica(t *task.Task, r *Replica) {
+	r.peerSlot.Store(nil)
 	if r.lastOffset != 0 {
 		s.mutex.Lock()
 		s.unreplayed[r.volumeID] = volumeLog{isIncomplete: true}
@@ -320,7 +325,10 @@ func (s *Store) Abandon() { s.log.Abandon() }
 func (s *Store) Close(t *task.Task) error {
 	return s.runLocked(t, func(t *task.Task) error {
 		s.phase = storeStopped
-		return s.log.Close(t)
+		for _, r := range s.replicas {
+			r.peerSlot.Store(nil)
+		}
+		return errors.Join(s.log.Close(t), s.unmapPeerSlots(t))
 	})
 }
 

@@ -295,6 +295,46 @@ func TestStateSurvivesFaults(t *testing.T) {
 	}
 }
 
+// Another table's updates make the shared cache ask for write-backs, which must not store the runs of an early commit.
+func TestOpenBesideBusyTable(t *testing.T) {
+	for seed := range uint64(10) {
+		h := &history{fixture: newFixture(t, seed)}
+		h.options.Cache = checksum.NewCache(checksum.DefaultCacheSize)
+		require.NoError(t, h.create(Initial{BlockCount: testBlockCount}))
+		require.NoError(t, h.run(func(t *task.Task) error {
+			for sum := range checksum.Sum(5) {
+				h.steps = append(h.steps, step{sums: map[int64]checksum.Sum{0: sum + 1}})
+				h.replaySteps()
+				require.NoError(h, h.state.Store(t))
+			}
+			// The last delta then has the page, and no run.
+			h.state.Table.Set(1, slices.Repeat([]checksum.Sum{1, 2}, 3000))
+			t.Sleep(time.Second)
+			return h.state.Store(t)
+		}))
+		h.restart(true)
+		h.options.Cache = checksum.NewCache(0)
+		require.NoError(t, h.run(func(t *task.Task) error {
+			options := h.options
+			options.Path += "-busy"
+			busy, err := Create(t, options, Initial{BlockCount: testBlockCount, TableID: 1})
+			require.NoError(h, err)
+			isOpen := false
+			h.scheduler.Go(func(t *task.Task) {
+				for index := int64(0); !isOpen; index++ {
+					busy.Table.Set(index%3*checksum.SegmentBlockCount, []checksum.Sum{1})
+					t.Sleep(20 * time.Microsecond)
+				}
+			})
+			h.state, err = Open(t, h.options)
+			isOpen = true
+			t.Sleep(time.Second)
+			return err
+		}))
+		h.checkOpenedState()
+	}
+}
+
 func TestOpenReportsLoss(t *testing.T) {
 	for name, damage := range map[string]func(f *fixture){
 		"removed":       func(f *fixture) { require.NoError(f, Remove(f.options.FileSystem, testPath)) },
