@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	volumeSize = 2 << 30
+	volumeSize, minVolumeSize = 2 << 30, 128 << 20
 	// Guests use a few blocks in each of two areas, so that their requests overlap.
 	areaBlocks = 6
 	// A further area takes large writes, and small ones between them.
@@ -24,7 +24,7 @@ const (
 
 var (
 	volumeNames = []string{"vm00", "vm01"}
-	areaOffsets = []int64{0, 160<<20 - areaBlocks*block.Size}
+	areaOffsets = []int64{0, minVolumeSize - areaBlocks*block.Size}
 )
 
 // guests runs a VM on every volume of whichever node offers it, also on one that
@@ -66,7 +66,7 @@ type guests struct {
 
 func startGuests(s *simulation) *guests {
 	g := newGuests(s)
-	s.setUp(volumeSize, volumeNames...)
+	s.setUp(s.volumeSize, volumeNames...)
 	return g
 }
 
@@ -301,7 +301,7 @@ func (g *guests) checkFinalState() {
 	})
 	result := g.runVerify()
 	require(len(result.Divergences) == 0, "verify reports %+v", result.Divergences)
-	require(result.CoveredBytes >= volumeSize*int64(len(volumeNames)), "verify covered only %d bytes", result.CoveredBytes)
+	require(result.CoveredBytes >= g.volumeSize*int64(len(volumeNames)), "verify covered only %d bytes", result.CoveredBytes)
 	for _, name := range volumeNames {
 		for _, offset := range areaOffsets {
 			g.requireReadable(name, offset, areaBlocks*block.Size)

@@ -58,6 +58,8 @@ type simulation struct {
 	// configure changes the options of each node that starts.
 	configure func(*pair.Options)
 	poolSize  int64
+	// volumeSize is that of the volumes of a scenario.
+	volumeSize int64
 	// hasSmallVolumes gives a checked run 40 volumes.
 	hasSmallVolumes bool
 	// repeatRate is the share of the guests' writes that repeat an earlier content.
@@ -137,7 +139,7 @@ func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (trace
 	} else if *tracedBlock != "" {
 		config.Trace = faultFilter{os.Stdout}
 	}
-	s := &simulation{World: world.New(seed, config), seed: seed, poolSize: 64 << 20, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
+	s := &simulation{World: world.New(seed, config), seed: seed, poolSize: 64 << 20, volumeSize: volumeSize, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.onSwap, s.OnTurn = func() {}, func(hasEnded bool) { meter.noteTurn(s.World, hasEnded) }
 	s.Witness.OnSwap = func(_ block.NodeID, _, next membership.Record) {
 		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.

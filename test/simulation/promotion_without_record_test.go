@@ -38,7 +38,7 @@ func (c *scenario) requireRecoveryByPromotion() {
 }
 
 func TestPromotionWithoutRecordWaitsForWitness(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	runSmallScenario(t, func(c *scenario) {
 		c.requireRefusalWithoutRecord(c.stopWitness)
 		c.Witness.SetDown(false)
 		c.requireRecoveryByPromotion()
@@ -47,7 +47,7 @@ func TestPromotionWithoutRecordWaitsForWitness(t *testing.T) {
 
 // Two nodes without a record create a new one.
 func TestPromotionWithoutRecordWaitsForEmptyPeer(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	runSmallScenario(t, func(c *scenario) {
 		c.requireRefusalWithoutRecord(c.Witness.Wipe)
 		c.Hosts[c.primary].Disk.Wipe()
 		c.start(c.primary)

@@ -30,6 +30,14 @@ func runScenario(t *testing.T, script func(c *scenario)) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) { script(startScenario(s)) })
 }
 
+// runSmallScenario is for a script that loses the checksums of whole volumes, after which each scan reads the holes too.
+func runSmallScenario(t *testing.T, script func(c *scenario)) {
+	forEachSeed(t, scenarioSeedCount/2, func(s *simulation) {
+		s.volumeSize = minVolumeSize
+		script(startScenario(s))
+	})
+}
+
 // runForEachRole runs script with the primary, and then with the secondary, as the faulty node.
 func runForEachRole(t *testing.T, script func(c *scenario, faultyNode block.NodeID)) {
 	t.Run("primary", func(t *testing.T) { runScenario(t, func(c *scenario) { script(c, c.primary) }) })

@@ -80,7 +80,7 @@ func TestRestoredMetadataLeavesLaterWriteAfterDetectableRollback(t *testing.T) {
 	} {
 		for name, request := range laterWrites {
 			t.Run(evidence+","+name, func(t *testing.T) {
-				runScenario(t, func(c *scenario) {
+				runSmallScenario(t, func(c *scenario) {
 					c.overwriteAlone(func(*world.Disk) {})
 					disk := c.Hosts[c.primary].Disk
 					backup := disk.TakeSnapshot()
@@ -132,7 +132,7 @@ func TestSoleWriteSurvivesPromotion(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(c *scenario) {
+			runSmallScenario(t, func(c *scenario) {
 				var earlier world.DiskSnapshot
 				_, written := c.overwriteAlone(func(disk *world.Disk) { earlier = disk.TakeSnapshot(); c.RunFor(5 * time.Second) })
 				disk := c.Hosts[c.primary].Disk
@@ -154,7 +154,7 @@ func TestSoleWriteSurvivesPromotion(t *testing.T) {
 
 func TestSoleWriteSurvivesLossOfOneLogFile(t *testing.T) {
 	for _, path := range []string{logPath, getTwinPath(logPath)} {
-		runScenario(t, func(c *scenario) {
+		runSmallScenario(t, func(c *scenario) {
 			c.overwriteAlone(func(*world.Disk) {})
 			c.cutPower(c.primary)
 			c.Hosts[c.primary].Disk.RemoveFile(path)
@@ -190,7 +190,7 @@ func TestAdoptedImageHasWriteOfVolumeThatCatalogHasLost(t *testing.T) {
 }
 
 func TestForcedPromotionKeepsOtherSidesWrite(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	runSmallScenario(t, func(c *scenario) {
 		_, written := c.overwriteAlone(func(*world.Disk) {})
 		c.cutPower(c.primary)
 		c.start(c.secondary)
@@ -207,7 +207,7 @@ func TestForcedPromotionKeepsOtherSidesWrite(t *testing.T) {
 }
 
 func TestRestartDoesNotUndoWriteAfterReadmission(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	runSmallScenario(t, func(c *scenario) {
 		c.overwriteAlone(func(*world.Disk) {})
 		c.start(c.secondary)
 		c.awaitInSync()

@@ -252,7 +252,7 @@ func (r *reconciliation) executePlan(t *task.Task, run plannedRun) (hasContent, 
 	case r.job.DryRun:
 		r.addReport(run, false)
 		return false, run.verdict == useSource && !run.needsCopy, nil
-	case run.verdict == postpone && r.caller != nil && run.isUnsynced && !r.job.isForGuest && !r.job.IsLastAttempt:
+	case run.verdict == postpone && r.volume.comparison.unsynced.Overlaps(run.blocks) && !r.job.isForGuest && !r.job.IsLastAttempt:
 		return false, false, nil // The resync tries again, and reports nothing yet.
 	}
 	hasContent, readBackFailure, err := r.applyPlan(t, run)
