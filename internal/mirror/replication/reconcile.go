@@ -260,7 +260,7 @@ func (r *reconciliation) executePlan(t *task.Task, run plannedRun) (hasContent, 
 	case r.job.DryRun:
 		r.addReport(run, false)
 		return false, run.verdict == useSource && !run.needsCopy, nil
-	case run.verdict == postpone && r.caller != nil && run.isUnsynced && !r.job.isForGuest && !r.job.IsLastAttempt:
+	case run.verdict == postpone && r.volume.comparison.unsynced.Overlaps(run.blocks) && !r.job.isForGuest && !r.job.IsLastAttempt:
 		return false, false, nil // The resync tries again, and reports nothing yet.
 	}
 	hasContent, readBackFailure, err := r.applyPlan(t, run)
@@ -321,11 +321,13 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 
 // finishComparison follows the execution of run.
 func (r *reconciliation) finishComparison(run plannedRun) {
+	// The target lacks the block, so it stays dirty until the source can read it.
+	awaitsSource := run.verdict == reject && run.cause == divergence.ReadError && run.isDamaged[r.getAuthority()]
 	switch {
 	case r.checkLink() != nil || r.caller == nil || !run.isUnsynced:
-	case run.verdict != postpone:
+	case run.verdict != postpone && !awaitsSource:
 		r.volume.markCompared(run.blocks, false)
-	case r.job.IsLastAttempt && run.isOpen:
+	case r.job.IsLastAttempt && run.isOpen || awaitsSource:
 		r.deferBlocks(run.blocks)
 	}
 }
@@ -358,6 +360,10 @@ func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun
 func (r *reconciliation) addReport(run plannedRun, isRepaired bool) {
 	if run.cause != "" {
 		r.outcome.Reports = append(r.outcome.Reports, r.newReport(run, isRepaired))
+	}
+	if run.hasMismatch {
+		run.cause, run.isDamaged = divergence.ChecksumMismatch, [2]bool{!run.isDamaged[local], !run.isDamaged[remote]}
+		r.outcome.Reports = append(r.outcome.Reports, r.newReport(run, false))
 	}
 }
 

@@ -126,7 +126,7 @@ func (r *reconciliation) settle(t *task.Task, s side, run plannedRun, content []
 	}
 	settlement := newSettlement(&header, sums, content)
 	// Once the record has ended, only the dirty set tells that an earlier state of an unlisted peer lacks the blocks.
-	settlement.IsAlone = run.isOpen && r.roles[remote] != recovery.PeerListed || run.acceptsLoss && r.caller == nil
+	settlement.IsAlone = run.isOpen && r.roles[remote] != recovery.PeerListed || run.verdict == useSource && r.caller == nil
 	v.primary.diskOperationCount++
 	defer v.primary.endDiskOperation()
 	if err := v.Replica.Settle(t, settlement); err != nil {

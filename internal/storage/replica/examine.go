@@ -24,7 +24,9 @@ type Copy struct {
 	OpenPosition Position
 	OpenSum      checksum.Sum
 	// IsAdopted means that the open record is from the peer's log.
-	IsAdopted                    bool
+	IsAdopted bool
+	// MayBeVolatile means that the block has an open record, and that the image could not be synced.
+	MayBeVolatile                bool
 	IsUnreadable, IsBad, IsDirty bool
 }
 
@@ -39,7 +41,7 @@ type Examination struct {
 // An unreadable block leaves zeros in buffer. With mayDecline it returns nil instead of adding
 // up slow reads, and the caller examines each block by itself.
 func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, mayDecline bool, memory *Examination) []Copy {
-	_ = r.Image.SyncUnconfirmed(t) // A power loss must not undo the content that a decision rests on. A failure here already has.
+	syncErr := r.Image.SyncUnconfirmed(t) // A power loss must not undo the content that a decision rests on.
 	copies, stored := memory.copies[:blocks.Count], memory.sums[:blocks.Count]
 	clear(copies)
 	if !r.Image.hashBlocks(t, blocks, buffer, seed, mayDecline, copies) {
@@ -57,6 +59,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		for index := part.Blocks.First; index < part.Blocks.End(); index++ {
 			found := &copies[index-blocks.First]
 			found.OpenPosition, found.OpenSum, found.IsAdopted = part.Position, part.GetSum(index), part.isAdopted
+			found.MayBeVolatile = syncErr != nil
 		}
 	}
 	return copies

@@ -73,6 +73,7 @@ func (r *Replica) load(t *task.Task, body func(t *task.Task) error) error {
 	err := r.store.runLocked(t, func(t *task.Task) error {
 		err := t.Call(r.Scheduler, body)
 		if err == nil {
+			r.peerSlot.Store(r.store.claimPeerSlot(r.volumeID))
 			r.store.replicas = append(r.store.replicas, r)
 		}
 		return err
