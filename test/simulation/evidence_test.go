@@ -90,7 +90,7 @@ func TestEqualDamageAfterOutageIsNotServed(t *testing.T) {
 	})
 }
 
-// Only the primary has synced the write, for a flush that was never answered. The secondary holds the flushed version before it.
+// The secondary's disk returns to the version before a write whose flush was never answered.
 func TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		r.isIdle = true
@@ -105,7 +105,7 @@ func TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite(t *testing.T) {
 		r.RunFor(2 * commitTime)
 		r.cutBothPower()
 		r.heal(r.secondary)
-		r.Hosts[r.secondary].Disk.SetBlock(path, b.index, older)
+		r.replaceImage(r.secondary, b.volume, func(disk *world.Disk, path string) { disk.SetBlock(path, b.index, older) })
 		r.failReads(r.primary, path, 1, 20*time.Second)
 		r.start(nodeA)
 		r.start(nodeB)

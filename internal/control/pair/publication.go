@@ -38,7 +38,9 @@ func (p *Pair) runPublications(t *task.Task) {
 		p.publisher.waiters = nil
 		state, durable := p.machine.GetState(), p.shared.Store.GetLogPosition()
 		position := membership.LogPosition{Term: state.Record.Term, Disk: state.Disk, RunID: durable.Run, Batch: uint64(durable.Offset)}
-		if p.policy.PublishesFlushes && t.Offload(func() error { return p.options.Witness.PublishPosition(state.Record, position) }) == nil {
+		// A node that has learned of its copy's record must not publish under that.
+		mayPublish := p.policy.PublishesFlushes && p.machine.GetPermission(p.Now()).Serve
+		if mayPublish && t.Offload(func() error { return p.options.Witness.PublishPosition(state.Record, position) }) == nil {
 			p.shared.PublishedOffset.Store(position.Batch)
 		} else {
 			t.Sleep(publicationRetryDelay)

@@ -186,7 +186,7 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	p := planCopy(b, listed[decision.Source])
 	target := p.source.getOpposite()
 	if decision.Action == recovery.AcceptTorn && b.copies[p.source].Stored == checksum.Unknown {
-		return p, checksum.Unknown // No guest has seen the block, whose first zeroing was interrupted.
+		return plan{verdict: useSource, source: p.source}, checksum.Unknown // No guest has seen the block, whose first zeroing was interrupted.
 	}
 	if decision.Action == recovery.AcceptTorn {
 		p.cause, p.keepsOverwritten = divergence.Unverified, p.needsCopy && len(listed) > 1 && !b.copies[target].IsUnreadable
@@ -270,11 +270,12 @@ func (p *plan) noteDamage(b *examinedBlock, target side) {
 // planFailure returns a plan for a block without a copy that may be served.
 func planFailure(b *examinedBlock, result verdict, expected checksum.Sum) plan {
 	p := plan{verdict: result, cause: divergence.NoGoodCopy}
+	mayHaveMissedWrite := len(b.sides) == 1 && b.copies[local].IsBad // The first report has named the damaged node.
 	if slices.ContainsFunc(b.sides, func(s side) bool { return b.copies[s].IsUnreadable }) {
 		p.cause = divergence.ReadError
 	}
 	for _, s := range b.sides {
-		p.isDamaged[s] = b.copies[s].IsUnreadable || p.cause == divergence.NoGoodCopy && b.copies[s].Content != expected
+		p.isDamaged[s] = b.copies[s].IsUnreadable || p.cause == divergence.NoGoodCopy && b.copies[s].Content != expected && !mayHaveMissedWrite
 		found := &b.copies[s]
 		p.hasMismatch = p.hasMismatch || p.cause == divergence.ReadError && !found.IsUnreadable && !found.IsBad &&
 			found.OpenPosition == 0 && found.Stored < checksum.Lost && found.Content != found.Stored && found.Content != expected

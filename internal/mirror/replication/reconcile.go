@@ -142,6 +142,9 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.examine(t, memory); err != nil {
 		return Outcome{}, err
 	}
+	if r.caller != nil && slices.ContainsFunc(r.copies[local], func(found replica.Copy) bool { return found.MayBeVolatile }) {
+		_ = v.handleDiskError(errors.New("the image cannot be synced"))
+	}
 	if err := r.checkOrigin(); err != nil {
 		return Outcome{}, err
 	}
