@@ -145,7 +145,8 @@ func TestSoleWriteSurvivesPromotion(t *testing.T) {
 				c.RunFor(settleTime)
 				c.cutPower(c.primary)
 				disk.Faults = world.DiskFaults{}
-				c.restartAlone()
+				c.start(c.primary)
+				c.awaitSoleRole(c.primary, recoveryTimeout)
 				c.requireFirstBlock(written)
 			})
 		})

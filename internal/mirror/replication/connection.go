@@ -34,6 +34,8 @@ type Join struct {
 	// IsUnused means that no guest has used the volume, so no replica lacks a write.
 	IsUnused         bool
 	followsPromotion bool
+	// discardedPosition is the PeerPosition that AfterPromotion has removed.
+	discardedPosition replica.Position
 }
 
 // getRole returns what the replica of own counts for.
@@ -80,6 +82,7 @@ func (j Join) AreBothCurrent() bool {
 // The operator has accepted that the promoted node lacks writes, and the other is no source.
 func (j Join) AfterPromotion(isPromoted bool) Join {
 	own, peer := *j.Own, *j.Peer
+	j.discardedPosition = max(own.PeerPosition, peer.PeerPosition)
 	if isPromoted {
 		peer.PeerPosition = 0
 	} else {
@@ -91,7 +94,7 @@ func (j Join) AfterPromotion(isPromoted bool) Join {
 
 // GetSeriesStart returns the position from which both replicas continue.
 func (j Join) GetSeriesStart() replica.Position {
-	return max(j.Own.Position, j.Peer.Position).GetNextSeries()
+	return max(j.Own.Position, j.Peer.Position, j.Own.PeerPosition, j.Peer.PeerPosition, j.discardedPosition).GetNextSeries()
 }
 
 // JoinPeer follows BeginMerge on both nodes. It changes neither image.

@@ -73,7 +73,9 @@ func (r *Replica) load(t *task.Task, body func(t *task.Task) error) error {
 	err := r.store.runLocked(t, func(t *task.Task) error {
 		err := t.Call(r.Scheduler, body)
 		if err == nil {
-			r.peerSlot.Store(r.store.claimPeerSlot(r.volumeID))
+			slot := r.store.claimPeerSlot(r.volumeID)
+			r.NotePeerPosition(Position(slot.position.Load()))
+			r.peerSlot.Store(slot)
 			r.store.replicas = append(r.store.replicas, r)
 		}
 		return err
