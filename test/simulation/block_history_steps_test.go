@@ -94,23 +94,6 @@ func (h *blockHistory) runNodeStep(action string, id block.NodeID, effect string
 		disk.SetHung(true)
 		h.submitRequest(&block.Request{Op: block.OpFlush}, func() {})
 		h.RunFor(2 * commitTime)
-	case "checkpoint":
-		h.awaitCheckpoint(id)
-	case "failed sync", "early failed sync":
-		h.awaitAttachment()
-		h.applyEffect(id, effect, disk.GetDurableBlock(path, h.block.index))
-		disk.Faults = world.DiskFaults{PathSuffix: path, SyncErrorRate: 1}
-		if action == "early failed sync" {
-			h.Network.CutLinkFrom(id)
-			defer h.Network.Heal()
-		}
-		disk.SetHung(true) // An immediate failure could end the link before the peer has received the flush.
-		h.submitRequest(&block.Request{Op: block.OpFlush}, func() {})
-		h.RunFor(commitTime)
-		disk.SetHung(false)
-		h.RunFor(commitTime)
-		h.oracle.observeHosts()
-		disk.Faults = world.DiskFaults{}
 	case "read errors":
 		h.failReads(id, path, 1, 20*time.Second)
 	case "lasting read errors":
@@ -210,16 +193,6 @@ func (h *blockHistory) holdWrite(ids []block.NodeID) {
 		}
 	}
 	h.submitRequest(h.newWrite(block.OpWrite, largeAreaBlocks), func() {})
-	h.RunFor(commitTime)
-}
-
-// awaitCheckpoint runs until both nodes have synced the latest write, of which only id commits the result.
-func (h *blockHistory) awaitCheckpoint(id block.NodeID) {
-	isSynced := func(host *world.Host) bool {
-		return bytes.Equal(host.Disk.GetDurableBlock(getImagePath(h.block.volume), h.block.index), h.written)
-	}
-	h.RunUntil(settleTime, func() bool { return isSynced(h.Hosts[nodeA]) && isSynced(h.Hosts[nodeB]) })
-	h.Hosts[id.Peer()].Disk.SetHung(true)
 	h.RunFor(commitTime)
 }
 

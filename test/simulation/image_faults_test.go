@@ -28,7 +28,7 @@ func (r *checkedRun) redirectWrites(id block.NodeID, blockCount int, isMisdirect
 	disk.RedirectWrite = func(path string, index int64) int64 {
 		volume := r.getVolume(id, path)
 		position := slices.IndexFunc(o.blocks[volume], func(b *blockState) bool { return b.index == index })
-		if position < 0 {
+		if position < 0 || !slices.Contains(volumeNames, volume) {
 			return index
 		}
 		if blockCount--; blockCount == 0 {

@@ -258,6 +258,9 @@ func (o *oracle) giveUpWritesAfter(backupTime time.Duration) {
 // noteForcedPromotion is rule 10. It selects the history of id, whose peer is no source from now on.
 func (o *oracle) noteForcedPromotion(id block.NodeID) {
 	o.hasForcedPromotion = true
+	if n := &o.nodes[id]; n.hasLostMetadata() && !n.hasLostStore {
+		o.noteStoreLoss(id, backup{time: n.rolledBackTo}) // A rollback concerns the whole node.
+	}
 	for _, b := range o.allBlocks {
 		state := &b.copies[id]
 		switch {

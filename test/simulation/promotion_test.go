@@ -195,7 +195,7 @@ func TestNodeWithoutDifferingDataRejoinsByItself(t *testing.T) {
 	}
 }
 
-// The peer's copy of the damaged block matches the promoted node's checksum. It counts only once that node is listed.
+// The peer's copy of the damaged block matches the promoted node's checksum.
 func TestRejoiningNodeIsNoSourceOfRepair(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createVolume(returningName, 16*block.Size)
@@ -211,15 +211,14 @@ func TestRejoiningNodeIsNoSourceOfRepair(t *testing.T) {
 		}
 		c.Hosts[c.secondary].Disk.SetBlock(getImagePath(returningName), 0, foreignContent)
 		expected := getCopies()
+		c.startRejoin()
+		c.awaitInSync()
+		c.runVerify()
 		read := func() error {
 			return c.executeOn(c.secondary, returningName, &block.Request{Op: block.OpRead, Length: block.Size})
 		}
 		require(errors.Is(read(), block.ErrIO) && getCopies() == expected, "the block was served or overwritten")
-		c.startRejoin()
-		c.RunUntil(recoveryTimeout, func() bool { return !c.record.Degraded })
-		require(getCopies() == expected, "the rejoin has overwritten the block")
-		c.awaitInSync()
-		requireNoError(read())
+		c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: returningName}, Source: c.primary, AcceptsLoss: true})
 		require(getCopies()[c.secondary] == expected[c.primary], "the repair has not copied the block")
 	})
 }

@@ -82,8 +82,8 @@ func DecideOpenBlock(b OpenBlock) OpenDecision {
 		return OpenDecision{ChoosePrevious, previousSource, previousSum}
 	case slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsUnreadable }): // Row 3.
 		return OpenDecision{Action: LeaveOpen, Source: NoSource}
-	case !isBad && !isClosed && previousSum != newSum: // Row 4.
-		source := b.findWriter()
+	case !isBad && !isClosed && previousSum != newSum && previousSum != checksum.Lost: // Row 4.
+		source := b.findTornCopy()
 		return OpenDecision{AcceptTorn, source, b.Copies[source].Content}
 	default: // Row 5.
 		return AbandonOpenBlock(b)
@@ -132,4 +132,13 @@ func (b OpenBlock) findNewCopy(sum checksum.Sum) int {
 // findWriter returns the first node that did not adopt the record, or else the primary.
 func (b OpenBlock) findWriter() int {
 	return max(0, slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Logged }))
+}
+
+// findTornCopy is findWriter, except that a blank copy yields to another writer's.
+func (b OpenBlock) findTornCopy() int {
+	index := slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Logged && c.Content != checksum.Zero })
+	if index < 0 {
+		return b.findWriter()
+	}
+	return index
 }

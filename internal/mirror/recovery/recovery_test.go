@@ -75,6 +75,8 @@ func TestDecideOpenBlock(t *testing.T) {
 		"E equals N, so the write cannot have torn it": {
 			[]OpenCopy{{Content: damaged, Expected: next}}, OpenDecision{MarkBad, NoSource, next},
 		},
+		"blank primary": {[]OpenCopy{{Content: checksum.Zero}, {Content: torn}}, OpenDecision{AcceptTorn, 1, torn}},
+		"E is lost":     {[]OpenCopy{{Content: torn, Expected: checksum.Lost}}, OpenDecision{MarkBad, NoSource, next}},
 		"bad before the write": {
 			[]OpenCopy{{Content: torn}, {Content: torn, IsBad: true}}, OpenDecision{MarkBad, NoSource, next},
 		},
