@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,8 +16,13 @@ import (
 	"twindisk/internal/witness"
 )
 
-// maxBatchSize is how many publications one Raft entry may hold. Each has under 700 bytes, and an entry may have 128 KiB.
-const maxBatchSize = 128
+// These limits bound what publications cost the other requests (journal/design/log-positions.md).
+const (
+	// maxBatchSize is how many publications one Raft entry may hold. A swap may wait until such an entry is applied.
+	maxBatchSize = 32
+	// maxPublicationRate is for each member and second. It keeps the two minutes of earlier values within etcd's quota.
+	maxPublicationRate = 5000
+)
 
 // publisher stores the log positions of sole nodes. It has one Raft entry in flight, which holds the publications that
 // have arrived during the previous one. So a swap waits for at most one entry of each member, however many pairs publish.
@@ -75,7 +81,9 @@ func (p *publisher) start(ctx context.Context, server *etcdserver.EtcdServer, re
 
 func (p *publisher) run(ctx context.Context) {
 	rootContext := p.server.AuthStore().WithRoot(ctx)
+	limiter := rate.NewLimiter(maxPublicationRate, maxBatchSize)
 	for batch := p.receiveBatch(ctx); batch != nil; batch = p.receiveBatch(ctx) {
+		_ = limiter.WaitN(ctx, len(batch)) // It fails only once ctx has ended, and the commit then fails too.
 		response, err := p.commitBatch(rootContext, batch)
 		if err != nil {
 			rootContext = p.server.AuthStore().WithRoot(ctx) // Its token may have expired.
