@@ -35,3 +35,7 @@ The group was also suspected of reaching `volume delete`, as the manual said. Th
 **Closed at the witness in 0.5.0.** [Removals are kept outside the database, and every key but the CA's can be revoked](../design/revocation.md). External etcd clusters are refused.
 Tests: `TestEmptiedWitnessRefusesRemovedPair`, `TestRemovalOutlastsEveryCopyButOne`, `TestRevokedOperatorKeyIsRefusedOnEveryPort`, `TestRevokedMemberIsCutOffUntilItHasItsNewKey` and `TestNodesReplaceTheWitnessKeyWithoutARestart`.
 The campaign's relay, which is a test program and not in the package, still has no authentication.
+
+**Still open** for libvirt domains that share a user, by the verdict of [the review](../design/review-of-format-5.md#rows-that-left-the-known-issues). Every definition of 0.4.0 is one, and a `<seclabel>` is an option.
+
+**Expected failure.** `K21-vms-of-one-user-share-volumes.py` reads a VM's volume as that VM's user. As another user, it is refused.

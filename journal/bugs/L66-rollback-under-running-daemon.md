@@ -18,3 +18,8 @@ so the node also notes 8 writes every 10 s, and reads those with the next probe.
 **Test.** `TestRollbackUnderRunningNodeIsNoticed`, with an idle pair, later writes and a clean restart.
 
 **The probe is deleted,** so this history has the outcome of [L194](L194-rollback-beside-larger-hot-set.md) again: `status --check` passes until a read or verify meets a changed block.
+
+**Open again,** by the verdict of [the review](../design/review-of-format-5.md#rows-that-left-the-known-issues). 0.4.0 noticed this history, so no assumption covers it.
+A fix needs no sample of its own: verify could compare each volume's newest writes, which the checkpoint lists, after a start and once a minute. That was not tried.
+
+**Expected failure.** `L66-rollback-under-running-daemon.py`: all 1,000 reads fail after the failover, and none in the control.
