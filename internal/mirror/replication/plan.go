@@ -146,7 +146,7 @@ func (r *reconciliation) planBlock(index int) plan {
 // planOpenBlock applies table B.
 func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	listed := b.sides
-	if len(listed) > 1 && r.roles[listed[1]] != recovery.PeerListed {
+	if len(listed) > 1 && (r.roles[listed[1]] != recovery.PeerListed || r.volume.policy.IsSoleAuthority) {
 		listed = listed[:1]
 	}
 	var input recovery.OpenBlock
