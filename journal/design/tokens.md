@@ -87,3 +87,10 @@ Unflushed writes may be lost if both nodes lose their caches, so random runs avo
 
 **The oracle's own errors.** It compared times with `<`, so a write that followed an acknowledgement in the same instant superseded nothing, and two fault points passed.
 It also took the first of several zeroings that match a sector. Only the fault points exposed the former.
+
+| Run, without a failure | Code |
+|---|---|
+| 20,000 random seeds from 100,000 | One connection instead of four lanes. The first 5,400 of them had found the bugs of the superseded VMs before |
+| 73,942 runs: 11 faults on either node, at each event of seven commands, for one seed | Before the last two small changes |
+| 2,000 random seeds from 500,000 | Final |
+| 4,000 random seeds from 1 | The branch `tokens-wiring`, with attachments in the log of format 5, and a loop for each volume |
