@@ -42,7 +42,6 @@ func TestMembership(t *testing.T) {
 			wipedClone + " SWITCHOVER PROPERTY=1",
 			"CLONE ONE_WITNESS_RESTORE PROPERTY=1",
 			wipedClone + " IN_SYNC_WRITES",
-			confirmation + " CLONE",
 			confirmation + " CRASH CLEAN_STOP " + soleClone,
 			confirmation + " DISK_RESTORE",
 			confirmation + " HOST_CHANGE WITHDRAWAL REBOOT CACHES SWITCHOVER " + witnessLoss,

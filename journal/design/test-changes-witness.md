@@ -14,7 +14,7 @@
 | `L65-copies-of-both-nodes.py`, `K08-restored-sole-node.py`, `K21-emptied-witness-admits-removed-pair.py` | Deleted | Fixed, and ported. The Go tests of the first two do not copy or restore a disk, since the nodes wait in either history |
 | `S39-sole-node-after-witness-reboot.py`, `S55-outage-with-one-bad-metadata-file.py` | Deleted | Ported: each requires the wait, runs `fleet confirm-witness`, and checks the data. Of S55, only `empty` was an expected failure, and only it is ported |
 | `TestPeerOfCloneDoesNotMirrorUnderEarlierRecord`, `TestEarlierRejoinEndsSessionWithPeerOfClone`, `TestCloneWithLostTermsDoesNotDisplacePair`, `TestNewIncarnationGrantsNothingBesideLeaseHolder`, `TestSoleNodeResyncsNewDiskAfterWitnessLoss` | Run `ConfirmPair` | A degraded pair's record is lost. Their checks are unchanged |
-| `TestWitnessIsRestoredToBeforeAnExclusion`, `TestOracleAllowsUnnoticedReplayOverRepeatedContent`, the archives of `test/format`, the campaign's `old-witness-and-stale-node` | Run `confirm-pair` | The same |
+| `TestWitnessIsRestoredToBeforeAnExclusion`, `TestWitnessIsRestoredWhileSoleNodeIsDown`, `TestOracleAllowsUnnoticedReplayOverRepeatedContent`, the archives of `test/format`, the campaign's `old-witness-and-stale-node` | Run `confirm-pair` | The same |
 | The simulator's `endFaults` | Runs `confirm-pair` if a node asks for it **and** the witness has lost data since its last confirmed record | The same. After any other fault, recovery still needs no operator |
 | The membership model | `OUTRANKING` sends no swap under a confirmed record | The code never did |
 | Tests that call `listenOnPeerPort` | Use a helper | It takes the list of revoked keys |

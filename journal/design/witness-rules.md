@@ -26,7 +26,8 @@ The move to the built-in witness happens under 0.4.0, while the pair is in sync.
 A first draft confirmed only the previous incarnation. Two power failures in a row would then have left a pair waiting. So the database lists its ended incarnations, and the command confirms any of them.
 An emptied database lists none, which keeps the command from confirming a record that a node has written back.
 
-**Model.** `CONFIRM_WITNESS` holds with crashes, reboots, caches, switchovers, wipes, a clone and a restored disk. Confirming after a restore (`NO_TRUE_CONFIRMATION`) loses writes.
+**Model.** `CONFIRM_WITNESS` holds with crashes, reboots, caches, switchovers, wipes, a restored disk, and the clone of a sole node, in up to 34 million states.
+With the clone of any node, the search found no error in 9 GB, but did not finish. Confirming after a restore (`NO_TRUE_CONFIRMATION`) loses writes.
 The first run violated `recovers_without_operator`: an excluded node sent a swap to resolve `OUTRANKING`, under the same term as the primary's next one.
 The code ends that state in the read that shows a confirmed record, and the model did so in a later step. The model was corrected.
 

@@ -43,6 +43,7 @@ func TestWitnessIsRestoredWhileSoleNodeIsDown(t *testing.T) {
 		return strings.Contains(strings.Join(p.b.getStatus().Problems, "\n"), "the witness has restarted or lost data")
 	})
 	p.a.start()
+	p.WaitUntil("node a accepts confirm-pair", func() bool { return p.GetService(pairtest.A).ConfirmPair(t.Context()) == nil })
 	p.RequireContent(p.AwaitInSync(), "vm00", 0, data)
 	p.requireIdenticalCopies()
 }
