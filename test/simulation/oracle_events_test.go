@@ -197,7 +197,9 @@ func (o *oracle) noteBlockWrite(id block.NodeID, b *blockState, op *store.Op) {
 	o.requireSafeOverwrite(id, b, content)
 	state, current := &b.copies[id], o.getCopy(id, b)
 	if state.isDamaged() && !bytes.Equal(current, state.content) {
-		state.damage.needsReport = state.damage.needsReport || !state.damage.isExcused && !o.isExplainedByWrite(id, b)
+		// A source that has lost metadata or an image itself no longer knows which writes an old disk has missed.
+		isUnknown := state.damage.isExcused || state.damage.isReplacement && o.nodes[id.Peer()].mayHaveShortImage
+		state.damage.needsReport = state.damage.needsReport || !isUnknown && !o.isExplainedByWrite(id, b)
 	}
 	if op.Err == nil && !bytes.Equal(current, content) {
 		o.addDamage(id, b) // The disk has dropped or misdirected the write.

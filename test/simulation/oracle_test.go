@@ -158,9 +158,10 @@ func (o *oracle) hasListedNode(predicate func(id block.NodeID) bool) bool {
 	return slices.ContainsFunc(bothNodes, func(id block.NodeID) bool { return !o.g.isExcluded(id) && predicate(id) })
 }
 
-// hasStorageFault reports whether id has damaged its copy of b, or has lost the metadata that proves it.
+// hasStorageFault reports whether id has damaged its copy of b or its image, or has lost the metadata that proves it.
 func (o *oracle) hasStorageFault(id block.NodeID, b *blockState) bool {
-	return b.copies[id].damage != nil || o.hasLostMetadataOf(id, b.volume)
+	isTruncated := o.nodes[id].hasLostImage && slices.Contains(o.nodes[id].replacedImages, b.volume)
+	return b.copies[id].damage != nil || isTruncated || o.hasLostMetadataOf(id, b.volume)
 }
 
 // isIntact reports whether id holds a whole, current version of b, and its checksum.
