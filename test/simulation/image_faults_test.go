@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -70,6 +71,11 @@ func (r *checkedRun) replaceImage(id block.NodeID, volume string, replace func(d
 	n.replacedImages = append(n.replacedImages, volume)
 	if size := r.Hosts[id].Disk.GetSize(getImagePath(volume)); size < wideVolumeSize {
 		n.mayHaveShortImage, n.hasLostImage = true, true
+		for _, b := range r.oracle.blocks[volume] {
+			if len(b.writes) > 0 {
+				b.allowCause(divergence.ChecksumMismatch, id) // Its open records no longer explain a difference.
+			}
+		}
 		// Beyond its end the image holds no copy, not even of zeros.
 		for _, b := range r.oracle.listBlocks(volume, size, wideVolumeSize) {
 			if bytes.Equal(b.copies[id].content, zeroContent) {
