@@ -20,6 +20,8 @@ so the node also notes 8 writes every 10 s, and reads those with the next probe.
 **The probe is deleted,** so this history has the outcome of [L194](L194-rollback-beside-larger-hot-set.md) again: `status --check` passes until a read or verify meets a changed block.
 
 **Open again,** by the verdict of [the review](../design/review-of-format-5.md#rows-that-left-the-known-issues). 0.4.0 noticed this history, so no assumption covers it.
-A fix needs no sample of its own: verify could compare each volume's newest writes, which the checkpoint lists, after a start and once a minute. That was not tried.
+
+**Tried.** Verify compared four of each volume's newest writes, which the checkpoint lists, on each connection and once a minute. With those 70 lines the script passed.
+But a slow sector under such a write then took the pair out of sync (`TestCleanStopDoesNotReadSlowSector`, 4 of 4 seeds), so the change was dropped.
 
 **Expected failure.** `L66-rollback-under-running-daemon.py`: all 1,000 reads fail after the failover, and none in the control.
