@@ -62,7 +62,7 @@ func killAndRestoreImages(p *pair, faultyNode *node, whileStopped func()) {
 }
 
 // checkRestoredImages follows a restore in term. On a busy host, restored may exclude a peer that answers too late,
-// and readmit it, which takes two terms. Inherent limit 5 applies meanwhile.
+// and readmit it, which takes two terms. Inherent limit 4 applies meanwhile.
 func checkRestoredImages(p *pair, restored *node, term uint64) {
 	currentTerm := p.waitUntilInSync()
 	p.expected.HasRestoredNodeServedAlone = p.primary == restored && currentTerm >= term+2

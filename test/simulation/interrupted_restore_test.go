@@ -18,7 +18,7 @@ func (r *checkedRun) startRequest(volume string, request *block.Request) {
 	a.Executor.Post(func() { r.submit(a, request, func() {}) })
 }
 
-// Under inherent limit 4 the exclusion has never happened, so the secondary is listed and has a record of an unfinished write.
+// Under inherent limit 3 the exclusion has never happened, so the secondary is listed and has a record of an unfinished write.
 func TestWriteInFlightAtUndoneExclusionMayBeTorn(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		r.isIdle = true

@@ -54,7 +54,8 @@ func (p *Pair) inspectClosedReplicas(t *task.Task) error {
 func (p *Pair) applyEvidence(id uint64, evidence replica.Evidence) {
 	if evidence.Condition == volumestate.RolledBack {
 		p.machine.ReportPossibleRestore()
-	} else if evidence.Condition == volumestate.Current {
+	}
+	if evidence.Condition == volumestate.Current {
 		p.startPositions[id] = evidence.Position
 	}
 	if evidence.HasServedAlone {

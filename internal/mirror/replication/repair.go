@@ -140,7 +140,8 @@ func newSettlement(header *wire.Header, sums []checksum.Sum, content []byte) rep
 	s := replica.Settlement{Record: replica.Record{Position: header.Position, Blocks: header.Blocks, Sums: sums}, IsBad: header.Flags&wire.Bad != 0}
 	if header.Type == wire.Write {
 		s.Change, s.Data = replica.WriteContent, content
-	} else if header.Type == wire.Zero {
+	}
+	if header.Type == wire.Zero {
 		s.Change = replica.ZeroContent
 	}
 	return s
