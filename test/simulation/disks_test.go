@@ -256,7 +256,7 @@ func TestTwoBadDisksRecover(t *testing.T) {
 	}
 }
 
-// A restarted primary that cannot copy from its secondary reconnects again and again.
+// A restarted primary that cannot copy from its secondary keeps the record open, and gives up its role at the block's first read.
 func TestSecondaryTakesOverFromPrimaryThatCannotCatchUp(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.isIdle = true
@@ -268,6 +268,11 @@ func TestSecondaryTakesOverFromPrimaryThatCannotCatchUp(t *testing.T) {
 			return slices.Max(c.Hosts[c.secondary].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), areaBlocks)) != 0
 		})
 		c.crashAndRestart(c.primary)
+		c.awaitInSync()
+		a := c.nodes[c.primary].attachments[volumeNames[0]]
+		a.Executor.Post(func() {
+			c.submit(a, &block.Request{Op: block.OpRead, Offset: areaBlocks * block.Size, Length: block.Size}, func() {})
+		})
 		c.awaitSoleServer(c.secondary, 14*time.Second)
 		c.requireRecovery()
 	})

@@ -326,8 +326,13 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 func (r *reconciliation) finishComparison(run plannedRun) {
 	// The target lacks the block, so it stays dirty until the source can read it.
 	awaitsSource := run.verdict == reject && run.cause == divergence.ReadError && run.isDamaged[r.getAuthority()]
+	if r.checkLink() != nil || r.caller == nil || !run.isUnsynced {
+		return
+	}
+	if run.verdict != postpone || !run.isOpen {
+		r.volume.comparison.peerOpen.Remove(run.blocks)
+	}
 	switch {
-	case r.checkLink() != nil || r.caller == nil || !run.isUnsynced:
 	case run.verdict != postpone && !awaitsSource:
 		r.volume.markCompared(run.blocks, false)
 	case r.job.IsLastAttempt && run.isOpen || awaitsSource:
