@@ -27,6 +27,8 @@ type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
 	impededAt, powerLostAt              time.Duration
 	metadataReadFailedAt, writeFailedAt time.Duration
+	// runningAt is the latest time at which it was seen not to be paused.
+	runningAt time.Duration
 	// hasLostStore means that its data directory was emptied or restored since the pair was last in sync.
 	hasLostStore bool
 	// rolledBackTo is the time of the backup from which it has metadata since then, or 0.
@@ -96,9 +98,15 @@ func (o *oracle) observeHosts() {
 		return
 	}
 	for _, host := range o.g.Hosts {
-		faults, process := host.Disk.Faults, host.Process()
+		n, faults, process := &o.nodes[host.Node], host.Disk.Faults, host.Process()
 		if host.Disk.IsHung() || faults != (world.DiskFaults{}) || process == nil || process.IsPaused() {
-			o.nodes[host.Node].impededAt = max(o.nodes[host.Node].impededAt, o.g.Now()+faults.ExtraDelay.Max)
+			n.impededAt = max(n.impededAt, o.g.Now()+faults.ExtraDelay.Max)
+		}
+		switch {
+		case process == nil || !process.IsPaused():
+			n.runningAt = o.g.Now()
+		case n.writeFailedAt > max(0, n.runningAt-logRetryTime):
+			n.writeFailedAt = o.g.Now() // A paused process does not retry its log.
 		}
 	}
 }

@@ -69,21 +69,6 @@ func joinCallbacks(callCount int, done func()) func() {
 	}
 }
 
-// storeSpan is writeSpan after SyncUpdates.
-func (t *Table) storeSpan(fileIndexes []int, m *merge, done func(durableCount int, err error)) {
-	if t.SyncUpdates == nil || len(fileIndexes) == 0 {
-		t.writeSpan(fileIndexes, m.span, m.output.buffer, m.intents, done)
-		return
-	}
-	t.SyncUpdates(func(err error) {
-		if err != nil {
-			done(0, fmt.Errorf("sync the blocks of a checksum page: %w", err))
-		} else {
-			t.writeSpan(fileIndexes, m.span, m.output.buffer, m.intents, done)
-		}
-	})
-}
-
 // writeSpan writes and syncs span in the files with the indexes fileIndexes, one
 // after the other, so that a power loss can tear only one copy of a page. It passes
 // to done the errors, and the number of files that hold the pages durably.

@@ -24,10 +24,6 @@ type Table struct {
 	// usesBatch is false if the cache is too small for batches.
 	usesBatch bool
 
-	// SyncUpdates, unless it is nil, precedes the writes of each write-back, which its error cancels. It makes durable the
-	// blocks that the updates so far describe. So after a power loss, no page has the sum of a write that may be undone.
-	SyncUpdates func(done func(error))
-
 	files    [fileCount]store.File
 	executor eventloop.Executor
 	cache    *Cache

@@ -76,22 +76,20 @@ func TestHasUnknownIsFalseAfterWriteBack(t *testing.T) {
 	require.True(t, table.HasUnknown(regionBlocks, 1))
 }
 
-func TestLookupDoesNotWaitForSyncsOfWriteBack(t *testing.T) {
-	host := newFakeHost(1)
-	table := openTable(t, host, NewCache(0), writeStoredPages(t, host))
-	var finishSync func(error)
-	table.SyncUpdates = func(done func(error)) {
-		require.Nil(t, finishSync, "a write-back must sync its updates once")
-		finishSync = done
+func TestLookupAtEachStepOfWriteBack(t *testing.T) {
+	for stepCount, isIdle := 0, false; !isIdle; stepCount++ {
+		host := newFakeHost(1)
+		table := openTable(t, host, NewCache(0), writeStoredPages(t, host))
+		table.Set(2, []Sum{7})
+		for range stepCount {
+			isIdle = !host.runStep()
+		}
+		require.Equal(t, Sum(1), lookUpSum(host, table, 0))
+		require.Equal(t, Sum(7), lookUpSum(host, table, 2))
+		host.runUntilIdle()
+		require.Zero(t, table.runBytes.Load())
+		require.Equal(t, Sum(7), lookUpSum(host, table, 2), "the cached line of the previous version is outdated")
 	}
-	table.Set(2, []Sum{7})
-	host.runUntilIdle()
-	require.Equal(t, Sum(1), lookUpSum(host, table, 0))
-	require.Equal(t, Sum(7), lookUpSum(host, table, 2))
-	finishSync(nil)
-	host.runUntilIdle()
-	require.Zero(t, table.runBytes.Load())
-	require.Equal(t, Sum(7), lookUpSum(host, table, 2), "the cached line of the previous version is outdated")
 }
 
 func TestIdleTableReleasesMemoryToBusyTable(t *testing.T) {

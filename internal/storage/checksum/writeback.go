@@ -235,7 +235,7 @@ func (w *writeBack) writePages() {
 	w.hasCopies = true
 	w.serveWaiters()
 	w.copyFromMirror(m.span.first, func() {
-		table.storeSpan(m.listFilesToWrite(), m, func(durableCount int, err error) {
+		table.writeSpan(m.listFilesToWrite(), m.span, m.output.buffer, m.intents, func(durableCount int, err error) {
 			w.finishWriteBack(durableCount > 0 || !m.hasNewVersion, err)
 		})
 	})

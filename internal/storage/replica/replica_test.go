@@ -119,6 +119,16 @@ func TestOldOrLostMetadataRollsReplicaBack(t *testing.T) {
 	}
 }
 
+// The lost entries may have had a checksum for the block, so its content is no longer accepted unchecked.
+func TestRollbackMakesBlockWithoutChecksumBad(t *testing.T) {
+	n := newSingleNode(t, 1)
+	n.replicas[0].state.Table.Fill(3, 1, checksum.Unknown)
+	require.False(t, n.getCopy(3).IsBad)
+	n.runOnFirst(func(t *task.Task, r *Replica) error { return r.SetCondition(t, volumestate.RolledBack) })
+	n.restart(true)
+	require.True(t, n.getCopy(3).IsBad)
+}
+
 func TestTruncatedImageCountsAsReplaced(t *testing.T) {
 	n := newSingleNode(t, 1)
 	n.writeAbandoned(getBlock(80), 1)

@@ -49,20 +49,6 @@ func (d *Disk) ContainsBytes(prefix string, pattern []byte) bool {
 	return false
 }
 
-// ContainsRecentBytes reports whether the durable content of one recently written block of a file contains pattern.
-func (d *Disk) ContainsRecentBytes(path string, pattern []byte) bool {
-	file := d.files[path]
-	if file == nil {
-		return false
-	}
-	for _, index := range slices.Backward(file.recentIndexes) {
-		if bytes.Contains(d.GetDurableBlock(path, index), pattern) {
-			return true
-		}
-	}
-	return false
-}
-
 // RemoveFile deletes a file.
 func (d *Disk) RemoveFile(path string) {
 	d.world.Tracef("%s: %s is removed", d.host.Node, path)

@@ -33,8 +33,6 @@ type DiskFaults struct {
 
 // Disk is the storage of a host. Checkers read it directly, by path and block index.
 type Disk struct {
-	// AbortedSyncPaths holds the files whose sync was in flight when the latest process ended.
-	AbortedSyncPaths []string
 	// ReplacedAt is the time of the latest Restore or Wipe.
 	ReplacedAt time.Duration
 	// HasSeparateImages puts the images on another medium than the metadata, whose number a reboot changes.
@@ -216,11 +214,7 @@ func (d *Disk) isFull(path string) bool {
 
 // abortOperations settles the operations of a process that has ended.
 func (d *Disk) abortOperations() {
-	d.AbortedSyncPaths = nil
 	for _, aborted := range d.inFlight {
-		if aborted.op.Kind == store.Sync {
-			d.AbortedSyncPaths = append(d.AbortedSyncPaths, aborted.file.path)
-		}
 		if !aborted.isApplied && !d.isHung && aborted.isWrite() && !aborted.isHeld() {
 			_ = aborted.write(true) // No process is left to receive the result.
 		}

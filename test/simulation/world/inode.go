@@ -88,8 +88,6 @@ type inode struct {
 	// dirty holds the blocks that have unsynced versions.
 	dirty        []*blockState
 	syncFailedAt time.Duration
-	// recentIndexes holds the indexes of the latest blocks that were written, the newest last.
-	recentIndexes []int64
 }
 
 func newInode() *inode { return &inode{blocks: map[int64]*blockState{}} }
@@ -110,8 +108,6 @@ func (n *inode) writeBlock(index int64, data *blockData, writer *operation) {
 	}
 	state.unsynced = append(state.unsynced, version{data, writer})
 	state.isUnreadable = false
-	const maxRecentCount = 4096
-	n.recentIndexes = append(n.recentIndexes[max(len(n.recentIndexes)-maxRecentCount, 0):], index)
 }
 
 // listBlocks returns the sorted indexes of the blocks in a byte range that were ever written.
