@@ -1,6 +1,6 @@
 # K10: Damage is served after the promotion of a node whose log lost a record
 
-**Suspected by** a model that reviewed the checkers ([third review](../design/checker-review.md)), and then shown by a script. **State:** now reported, but still served.
+**Suspected by** a model that reviewed the checkers ([third review](../design/checker-review.md)), and then shown by a script. **State:** see the last paragraph. Until 0.5.0: now reported, but still served.
 
 **Symptom.** All log files of a sole node lose the record of a flushed write, and one of its blocks is damaged. After `promote --force` the damaged block is served, and copied to the peer.
 The only report was the peer's `forced-promotion` for the whole volume, marked as repaired.
@@ -22,3 +22,5 @@ The peer's older copy was also suspected of winning. It did not, in one run with
 **Independent review: the histories are equal, and a refusal only moves the fault.** They are also equal for a block that was never written again, so damage to any block of the volume is served after that promotion.
 A build that kept the older table after a gap was tried. It passed this bug's script, and failed all 268 reads of intact, flushed blocks in that of L54, as [K15](K15-promotion-with-old-metadata.md) does.
 `repair --accept-loss` would then serve the damaged block with the intact ones. That build was dropped, because the node already refuses to serve until an operator promotes it, and the runbook keeps such a node for its current images.
+
+**Closed in 0.5.0.** A promotion keeps the old checksums and accepts nothing by itself, so the damage and the unproven writes fail their reads. The node that rejoins is no source for them. `TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted` ("old logs") in test/recovery has the history. It first showed the peer's older copy replacing the later write once the peer was listed again.

@@ -21,4 +21,6 @@ and an outage under load nearly always leaves a record that was never applied.
 
 **Test.** The expected failure `S12-secondary-lost-after-outage.py` in `test/knownbugs/scripts`.
 
-**Closed in 0.5.0.** A listed node holds every acknowledged write after a power loss, and adopts its peer's open records before it serves. It can then exclude the peer at any time. `TestPrimaryServesWhenSecondaryDiesAgainAfterOutage` in test/recovery has the history. The script passes too, but proves little, since it needs a long resync, which an outage no longer causes.
+**Narrower in 0.5.0, and still open.** A listed node holds every acknowledged write after a power loss, so an outage no longer causes a long resync. The old script passed for that reason alone, and the bug was taken for closed.
+But a rebooted node may not exclude its peer until the resync of the open records has ended. That takes a few disk operations, even if there are none. The script now leaves a write open and slows the secondary's disk, and the primary again does not serve.
+`TestPairRecoversWhenSecondaryDiesAgainAfterOutage` in test/recovery shows that it serves alone after that resync, and that no write is lost in either case.

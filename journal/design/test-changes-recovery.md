@@ -43,7 +43,8 @@ Each deleted script's file in journal/bugs names its rule and its test.
 
 | Rows | Result |
 |---|---|
-| K06, K08, K10, K11, S12, S100, S172 | Closed. K08 and K11 leave assumptions of class 3 |
+| K06, K08, K10, K11, S100, S172 | Closed. K08 and K11 leave assumptions of class 3 |
 | K12, K15, K16 | Reads still fail, or the node waits, until a command. That is class 2, so their tests run the command and check the data |
 | K04, L60, L89, L127, L223, O109, S179 | The converter refuses these directories, and the earlier release resolves them. The Go tests cannot hold an old program's disk operations as the scripts of K04 and L223 did, so those two use crashed archives |
+| S12 | Still open. Its script now leaves a write in flight, since an outage causes no long resync any more |
 | O31 | Its script upgrades the witness too |

@@ -70,15 +70,6 @@ def read_image_versions(path, indexes):
         return count_values(classify_block(os.pread(image.fileno(), BLOCK_SIZE, index * BLOCK_SIZE), index) for index in indexes)
 
 
-def flip_bit(path, offset):
-    with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
-
-
-def copy_file(source, target):
-    subprocess.run(["cp", "--sparse=always", source, target], check=True)
-
-
 class Proxy:
     """A loopback TCP proxy. While is_cut is true, it forwards nothing. It cuts itself once should_cut() is true before a transfer."""
 
