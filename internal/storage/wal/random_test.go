@@ -197,7 +197,7 @@ func (h *history) checkOpen() {
 	for _, position := range h.positions {
 		require.True(h, h.log.Contains(position), "the log lacks %+v", position)
 	}
-	h.entries, h.durableCount, h.minStart, h.maxStart = h.entries[:count], count, start, start
+	h.entries, h.durableCount, h.minStart = h.entries[:count], count, start
 	h.positions = append(h.positions[max(len(h.positions)-50, 0):], h.summary.End)
 }
 
@@ -209,6 +209,7 @@ func (h *history) restart() {
 		h.losePower()
 	}
 	h.requireSuccess(h.log.Start)
+	h.maxStart = h.minStart // Until now, an unreadable header of an unfinished checkpoint could become readable.
 }
 
 // TestRandomHistories wraps a small ring under concurrent appends, checkpoints, mirror changes, erasures and retries.
