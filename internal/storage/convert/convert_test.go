@@ -306,6 +306,13 @@ func TestInterruptedWritesAreDecided(t *testing.T) {
 	}
 }
 
+func TestPrimaryWithWriteThatItsListedPeerMayLackIsRefused(t *testing.T) {
+	f := newFixture(t, 4, "in-sync", nodeA, 1)
+	f.setEntries(logEntry{kind: kindWrite, position: 9, blocks: listBlocks(5)[0]},
+		logEntry{kind: kindDone, flags: flagInSnapshot, position: 9})
+	f.requireRefusal(ErrUnresolved, "the peer may lack its last writes")
+}
+
 // After a crash, format 1 drops the checksums of each marked region. Damage there must not replace the peer's copy.
 func TestSuspectBlocksOfFormat1AreNotTrusted(t *testing.T) {
 	f := newFixture(t, 1, "degraded", nodeA, 1)

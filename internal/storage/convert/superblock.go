@@ -137,8 +137,10 @@ func decodeSuperblock(content []byte) *oldSuperblock {
 // isListed reports whether the node may be a source. A node that has stopped may not know of its exclusion.
 func (s *oldSuperblock) isListed() bool {
 	m := &s.Membership
-	return m.Defect == "" && m.Record.Disks[s.Node] == m.Disk && (!m.Record.Degraded || m.Record.Primary == s.Node)
+	return m.Defect == "" && m.Record.Disks[s.Node] == m.Disk && (!m.Record.Degraded || s.isPrimary())
 }
+
+func (s *oldSuperblock) isPrimary() bool { return s.Membership.Record.Primary == s.Node }
 
 func (s *oldSuperblock) isListedAlone() bool { return s.isListed() && s.Membership.Record.Degraded }
 

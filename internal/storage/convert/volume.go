@@ -34,7 +34,9 @@ type oldVolume struct {
 	writes   []logEntry
 	// hasUncertainWrites means that the image may lack a write that the node has acknowledged.
 	hasUncertainWrites bool
-	unchecked          rangeset.Range
+	// hasRecentWrites means that no checkpoint of both nodes covers some write.
+	hasRecentWrites bool
+	unchecked       rangeset.Range
 	// corrections holds the checksums of the doubtful blocks that a write in writes has reached.
 	corrections map[int64]checksum.Sum
 }
@@ -48,7 +50,7 @@ func (c *converter) inspectVolume(t *task.Task, v *oldVolume, group groupLog) er
 	if err := c.loadVolume(t, v, group); err != nil || v.state == nil {
 		return err
 	}
-	if reason := v.findOpenQuestion(c.superblock.isListedAlone()); reason != "" {
+	if reason := v.findOpenQuestion(c.superblock); reason != "" {
 		if err := c.refuseUnresolved("%s", reason); err != nil {
 			return err
 		}
@@ -155,7 +157,7 @@ func (v *oldVolume) applyEntries(entries []logEntry) {
 		if e.kind != kindWrite && e.kind != kindVersion {
 			continue
 		}
-		e.blocks = e.blocks.Intersect(rangeset.Range{Count: math.MaxUint32})
+		e.blocks, v.hasRecentWrites = e.blocks.Intersect(rangeset.Range{Count: math.MaxUint32}), true
 		if !faultpoint.IsActive("convert-forgets-recent-writes") {
 			v.dirty.Add(e.blocks)
 		}
@@ -169,7 +171,7 @@ func (v *oldVolume) applyEntries(entries []logEntry) {
 }
 
 // findOpenQuestion returns what the earlier release could still resolve on a listed node, or "".
-func (v *oldVolume) findOpenQuestion(isListedAlone bool) string {
+func (v *oldVolume) findOpenQuestion(superblock *oldSuperblock) string {
 	switch {
 	case v.condition != volumestate.Current:
 		return fmt.Sprintf("its copy is %s", v.condition)
@@ -177,8 +179,12 @@ func (v *oldVolume) findOpenQuestion(isListedAlone bool) string {
 		return fmt.Sprintf("%d blocks have no good copy", v.bad.Count())
 	case v.state.StaleTablePosition == math.MaxUint64:
 		return "its checksums may precede a forced promotion"
-	case v.hasUncertainWrites && !isListedAlone:
+	case superblock.isListedAlone():
+		return ""
+	case v.hasUncertainWrites:
 		return "it has not been compared with the peer's copy since a crash"
+	case v.hasRecentWrites && superblock.isPrimary(): // Between listed nodes, a dirty set selects no copy.
+		return "the peer may lack its last writes, and is not excluded"
 	}
 	return ""
 }
