@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"os/exec"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,10 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/rangeset"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
 )
@@ -72,8 +69,6 @@ func enableTakeover(settings *config.Node) {
 
 // pair is a pairtest.Pair with a handle for each node.
 type pair struct {
-	// unverifiedBlocks holds, for each volume, the blocks for which requireIdenticalCopies allows a report of divergence.Unverified.
-	unverifiedBlocks map[string]*rangeset.Set
 	*pairtest.Pair
 	t    *testing.T
 	a, b *node
@@ -119,10 +114,7 @@ func (p *pair) requireIdenticalCopies() {
 	}
 	primary.runCommand("verify", "run")
 	for _, n := range p.getNodes() {
-		require.Empty(p.t, slices.DeleteFunc(p.ListReports(n.id), func(r divergence.Report) bool {
-			allowed := p.unverifiedBlocks[r.Volume]
-			return r.Cause == divergence.Unverified && allowed != nil && allowed.CountRange(rangeset.Range{First: r.FirstBlock, Count: r.BlockCount}) == r.BlockCount
-		}))
+		require.Empty(p.t, p.ListReports(n.id))
 	}
 }
 

@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -90,7 +89,7 @@ func TestDeleteOnFullDisks(t *testing.T) {
 	}
 }
 
-func TestNamedVolumeReservesSpaceForItsMetadataOrWarns(t *testing.T) {
+func TestNamedVolumeNeedsSpaceForItsMetadata(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Options{Configure: func(settings *config.Node) { settings.DataDirectory = mountSmallFileSystem(t, "tmpfs") }})
 	paths := [2]string{filepath.Join(t.TempDir(), "image"), filepath.Join(t.TempDir(), "image")}
@@ -101,11 +100,11 @@ func TestNamedVolumeReservesSpaceForItsMetadataOrWarns(t *testing.T) {
 		}
 		return []string{"volume", "adopt", "named", "--path-a", paths[0], "--path-b", paths[1]}
 	}
-	p.a.runCommand(prepareAdoption(32 << 30)...)
-	require.Contains(t, strings.Join(p.a.getStatus().Warnings, "\n"), "a full data directory could stop volume named")
-	p.a.runCommand("volume", "delete", "named")
+	p.RequireRefusal(p.a.id, "no space left on device", prepareAdoption(32<<30)...)
+	require.Empty(t, p.a.getStatus().Volumes)
+	require.Empty(t, p.a.listFileSizes())
 	p.a.runCommand(prepareAdoption(4 << 30)...)
-	require.Empty(t, p.a.getStatus().Warnings)
+	p.WaitUntil("no warning is left", func() bool { return len(p.a.getStatus().Warnings) == 0 })
 	for _, n := range p.getNodes() {
 		tablePaths, err := filepath.Glob(filepath.Join(n.settings.MetadataDirectory(), "volumes/*.checksums*"))
 		require.NoError(t, err)

@@ -61,9 +61,9 @@ func TestSecondaryHasLargerSectorsThanPrimary(t *testing.T) {
 	p.requireIdenticalCopies()
 }
 
-// mountSmallFileSystem returns the root of an empty tmpfs or ext4 of 64 MiB.
+// mountSmallFileSystem returns the root of an empty ext4 of 64 MiB, or of a tmpfs with that much beside the log.
 func mountSmallFileSystem(t *testing.T, kind string) string {
-	directory, source, options := pairtest.CreateDirectory(t), "tmpfs", "size=64m"
+	directory, source, options := pairtest.CreateDirectory(t), "tmpfs", "size=80m"
 	if kind == "ext4" {
 		source, options = attachLoopDevice(t, "512"), ""
 		runCommand(t, "/sbin/mkfs.ext4", "-q", "-m", "0", "-b", "4096", source)

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,46 +13,51 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/rangeset"
-	"twindisk/internal/control/admin"
 	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
+	"twindisk/test/qemuvm"
 )
 
-var oldProgram = flag.String("old-program", "", "the twindisk program of the earlier release, for TestUpgradeFromEarlierRelease")
+var oldProgram = flag.String("old-program", "",
+	"the program from which TestUpgradeFromEarlierRelease upgrades, in all its cases (default: some cases from 0.4.0)")
 
 // upgradeCase is the state in which an upgrade finds a pair.
 type upgradeCase struct {
-	// signal stops each process of the earlier release.
+	// signal first stops each process of the earlier release.
 	signal syscall.Signal
 	// isDegraded keeps the secondary stopped until the primary has been upgraded.
 	isDegraded bool
 	// powerLossNodes lose power under load, before the upgrade.
 	powerLossNodes []block.NodeID
-	// protocol is that of the simulated guests, unless it is empty.
+	// protocol is that of all guests, unless it is empty.
 	protocol client.Protocol
+	// isQuick cases run without -old-program too.
+	isQuick bool
 }
 
-// TestUpgradeFromEarlierRelease follows the changelog's steps under a Linux guest and simulated guests, which never restart.
+// TestUpgradeFromEarlierRelease follows the runbook under a Linux guest and simulated guests, which never restart.
 func TestUpgradeFromEarlierRelease(t *testing.T) {
-	if *oldProgram == "" {
-		t.Skip("it needs -old-program")
-	}
+	const stop, kill = syscall.SIGTERM, syscall.SIGKILL
+	primary, secondary := []block.NodeID{pairtest.A}, []block.NodeID{pairtest.B}
 	for name, test := range map[string]upgradeCase{
-		"in sync":                             {signal: syscall.SIGTERM},
-		"degraded":                            {signal: syscall.SIGTERM, isDegraded: true},
-		"after a crash":                       {signal: syscall.SIGKILL},
-		"degraded, after a crash":             {signal: syscall.SIGKILL, isDegraded: true},
-		"on NBD":                              {signal: syscall.SIGKILL, protocol: client.NBD},
-		"after a power loss of the secondary": {signal: syscall.SIGTERM, powerLossNodes: []block.NodeID{pairtest.B}},
-		"after a power loss of the primary":   {signal: syscall.SIGTERM, powerLossNodes: []block.NodeID{pairtest.A}},
-		"degraded, after a power loss of the secondary": {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []block.NodeID{pairtest.B}},
-		"degraded, after a power loss of the primary":   {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []block.NodeID{pairtest.A}},
+		"in sync":                 {signal: stop, isQuick: true},
+		"on NBD":                  {signal: stop, protocol: client.NBD, isQuick: true},
+		"degraded":                {signal: stop, isDegraded: true},
+		"after a crash":           {signal: kill},
+		"on NBD, after a crash":   {signal: kill, protocol: client.NBD},
+		"degraded, after a crash": {signal: kill, isDegraded: true, isQuick: true},
+
+		"after a power loss of the secondary":           {signal: stop, powerLossNodes: secondary},
+		"after a power loss of the primary":             {signal: stop, powerLossNodes: primary},
+		"degraded, after a power loss of the secondary": {signal: kill, isDegraded: true, powerLossNodes: secondary},
+		"degraded, after a power loss of the primary":   {signal: kill, isDegraded: true, powerLossNodes: primary},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			checkUpgrade(t, test)
-		})
+		if test.isQuick || *oldProgram != "" {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				checkUpgrade(t, test)
+			})
+		}
 	}
 }
 
@@ -69,47 +73,68 @@ func (p *pair) losePowerUnderLoad(id block.NodeID) *node {
 }
 
 func checkUpgrade(t *testing.T, test upgradeCase) {
-	p := startEarlierRelease(t)
-	intentPaths, err := filepath.Glob(p.GetPath(pairtest.A, "metadata/volumes/*.intent"))
-	require.NoError(t, err)
-	volumes := p.a.getStatus().Volumes
-	storedImages := p.storeChecksums(volumes)
+	previous := *oldProgram
+	if previous == "" {
+		previous = pairtest.BuildRelease(t, 4)
+	}
+	p := startEarlierRelease(t, previous)
 	primary := p.a
 	for _, id := range test.powerLossNodes {
 		primary = p.losePowerUnderLoad(id)
 	}
 	secondary := p.getNodes()[primary.id.Peer()]
-	vm := primary.startVM("linux", writerScript)
+	vmOptions := qemuvm.Options{Socket: primary.settings.VhostSocketPath("linux"), Script: writerScript}
+	if test.protocol == client.NBD {
+		vmOptions.Socket, vmOptions.NBDExport = p.GetPath(primary.id, "nbd.sock"), "linux"
+	}
+	vm := qemuvm.Start(t, vmOptions)
 	waitForWrite(t, vm)
-	guests := primary.startLoad(2, "--reconnect", "--any-initial-data", "--protocol", string(cmp.Or(test.protocol, client.VhostUser)))
+	protocol := string(cmp.Or(test.protocol, client.VhostUser))
+	guests := primary.startLoad(2, "--reconnect", "--any-initial-data", "--protocol", protocol)
 	waitForProgress := func() {
 		waitForWrite(t, vm)
 		guests.WaitForSeconds(1)
 	}
+	// startConverted starts a node. One that has crashed first runs the previous release, until awaitRecovery returns.
+	startConverted := func(n *node, hasCrashed bool, awaitRecovery func()) {
+		if hasCrashed {
+			p.StartPrevious(n.id)
+			awaitRecovery()
+			n.stop(syscall.SIGTERM)
+		}
+		p.SetSmallLog(true, n.id)
+		n.start()
+		require.True(t, p.IsConverted(n.id))
+	}
 
-	p.Executable = pairtest.GetExecutable()
+	p.InstallOver(previous)
 	p.StopWitness(test.signal)
+	p.WaitUntil("the primary has lost the witness", func() bool { return !primary.getStatus().WitnessReachable })
 	p.StartWitness()
+	p.WaitUntil("the primary has reached the witness", func() bool { return primary.getStatus().WitnessReachable })
 	waitForProgress()
 	if len(test.powerLossNodes) == 0 {
 		// After a restart of the whole witness, the primary needs its peer to confirm the record.
 		p.waitForSync()
 		secondary.stop(test.signal)
 	}
+	hasSecondaryCrashed := test.signal == syscall.SIGKILL || len(test.powerLossNodes) > 0
 	p.AwaitDegraded(primary.id)
 	if !test.isDegraded {
-		secondary.start()
+		startConverted(secondary, hasSecondaryCrashed, func() { p.waitForSync() })
+		p.AwaitDegraded(primary.id)
 		requireMixedVersions(t, p, secondary)
 	}
 	waitForProgress()
 	primary.stop(test.signal)
-	if len(intentPaths) > 0 && test.signal == syscall.SIGKILL {
-		p.unverifiedBlocks = p.collectChangedBlocks(volumes, storedImages) // A crash of format 1 leaves no checksum of the last writes.
-	}
-	primary.start()
+	startConverted(primary, test.signal == syscall.SIGKILL, waitForProgress)
 	waitForProgress()
 	if test.isDegraded {
-		secondary.start()
+		startConverted(secondary, hasSecondaryCrashed, func() {
+			p.WaitUntil("the secondary has read its exclusion", func() bool {
+				return secondary.getStatus().Term == primary.getStatus().Term
+			})
+		})
 	}
 	require.Same(t, primary, p.waitForSync(), "the VMs' node changed")
 	waitForProgress()
@@ -119,35 +144,7 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 	t.Logf("longest stall: %.0f ms for the simulated guests, %v for Linux in QEMU", result.LongestStallMs, stopWriter(t, vm))
 	p.requireIdenticalCopies()
 	secondary.checkExt4("linux")
-	requireNoDowngrade(t, p, secondary)
-}
-
-// storeChecksums restarts both nodes cleanly, and returns the content of each volume that their stored checksums describe.
-func (p *pair) storeChecksums(volumes []admin.Volume) map[string]string {
-	p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
-	p.MakePrimary(pairtest.A)
-	images := map[string]string{}
-	for _, volume := range volumes {
-		images[volume.Name] = pairtest.ReadText(p.a.getImagePath(volume))
-	}
-	return images
-}
-
-// collectChangedBlocks returns the blocks of each volume in which either node's image differs from storedImages.
-func (p *pair) collectChangedBlocks(volumes []admin.Volume, storedImages map[string]string) map[string]*rangeset.Set {
-	changed := map[string]*rangeset.Set{}
-	for _, volume := range volumes {
-		changed[volume.Name] = &rangeset.Set{}
-		for _, n := range p.getNodes() {
-			image := pairtest.ReadText(n.getImagePath(volume))
-			for offset := 0; offset < len(image); offset += block.Size {
-				if image[offset:][:block.Size] != storedImages[volume.Name][offset:][:block.Size] {
-					changed[volume.Name].Add(rangeset.Range{First: int64(offset / block.Size), Count: 1})
-				}
-			}
-		}
-	}
-	return changed
+	requireNoDowngrade(t, p, secondary, previous)
 }
 
 // requireMixedVersions requires that both nodes name the versions, and that the upgraded secondary cannot be promoted.
@@ -161,11 +158,12 @@ func requireMixedVersions(t *testing.T, p *pair, secondary *node) {
 }
 
 // requireNoDowngrade requires that the earlier release refuses the data directory of n, and leaves it usable.
-func requireNoDowngrade(t *testing.T, p *pair, n *node) {
+func requireNoDowngrade(t *testing.T, p *pair, n *node, previous string) {
 	n.stop(syscall.SIGTERM)
+	p.SetSmallLog(false, n.id)
 	ctx, cancel := context.WithTimeout(t.Context(), pairtest.WaitTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, *oldProgram, "node", "--config", p.GetPath(n.id, "node.toml")).CombinedOutput()
+	output, err := exec.CommandContext(ctx, previous, "node", "--config", p.GetPath(n.id, "node.toml")).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "written by a newer twindisk")
 	n.start()
@@ -173,8 +171,8 @@ func requireNoDowngrade(t *testing.T, p *pair, n *node) {
 }
 
 // startEarlierRelease returns a pair with the sparse volumes vm00 and linux, and with vm01 on named files.
-func startEarlierRelease(t *testing.T) *pair {
-	p := &pair{Pair: pairtest.StartRelease(t, *oldProgram), t: t}
+func startEarlierRelease(t *testing.T, previous string) *pair {
+	p := &pair{Pair: pairtest.StartRelease(t, previous), t: t}
 	p.a, p.b = p.loadNode(pairtest.A), p.loadNode(pairtest.B)
 	var paths [2]string
 	for _, n := range p.getNodes() {
@@ -185,7 +183,7 @@ func startEarlierRelease(t *testing.T) *pair {
 	p.a.runCommand("volume", "create", "vm01", "--size", "64MiB", "--path-a", paths[0], "--path-b", paths[1])
 	p.a.runCommand("volume", "create", "linux", "--size", "64MiB", "--sparse")
 	p.a.formatExt4("linux")
-	// The file system has not allocated these blocks. Their data gets stored checksums, and so excuses no report.
+	// The file system has not allocated these blocks, so they keep the checksums of the earlier release.
 	p.WriteVolume(pairtest.A, "linux", 49*mib, pairtest.GenerateData(1, 4*mib))
 	require.Same(t, p.a, p.waitForSync())
 	return p

@@ -69,6 +69,7 @@ func restoreArchive(t *testing.T, archivePath string) *pairtest.Pair {
 	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(cluster.WitnessConfigPath(p.Directory)), "etcd")))
 	for _, node := range pairtest.Nodes {
 		require.NoError(t, os.RemoveAll(p.GetPath(node, "metadata")))
+		require.NoError(t, os.RemoveAll(p.LoadConfig(node).VolatileDirectory()))
 	}
 	runTar(t, p, "--extract", "--gzip", "--no-same-owner", "--file", archivePath)
 	p.RecordExtractedImages("vm00")
@@ -84,13 +85,17 @@ func listReports(p *pairtest.Pair, node block.NodeID) (lines []string) {
 	return lines
 }
 
-// convertCrashedNode follows the refusals of node a, which has crashed and has a block without a good copy.
-func convertCrashedNode(t *testing.T, p *pairtest.Pair, format int) {
+// convertNodes follows the refusals: node a has crashed, and no CRC32C of the lost block can be converted.
+func convertNodes(t *testing.T, p *pairtest.Pair, format int) {
 	p.InstallOver(pairtest.BuildRelease(t, format))
 	p.StartPrevious(nodeA)
 	p.StopNodes(syscall.SIGTERM, nodeA)
-	p.RequireRefusal(nodeA, "--allow-unresolved", "convert")
-	p.RunCommand(nodeA, 0, "convert", "--allow-unresolved")
+	if format < 4 {
+		p.RequireRefusal(nodeA, "--allow-unresolved", "convert")
+		for _, node := range pairtest.Nodes {
+			p.RunCommand(node, 0, "convert", "--allow-unresolved")
+		}
+	}
 }
 
 func checkArchive(t *testing.T, archivePath string) {
@@ -99,7 +104,7 @@ func checkArchive(t *testing.T, archivePath string) {
 
 	var format int
 	if _, err := fmt.Sscanf(filepath.Base(archivePath), "format-%d.tar.gz", &format); err == nil && format < 5 {
-		convertCrashedNode(t, p, format)
+		convertNodes(t, p, format)
 	}
 
 	// Without peer and witness, node a can only show what it has loaded.
@@ -115,13 +120,18 @@ func checkArchive(t *testing.T, archivePath string) {
 	require.Equal(t, nodeA, p.AwaitInSync())
 	resync := p.GetStatus(nodeA).Resync
 	// The resync also repairs damagedBlock if node a has served alone for long enough to find it.
-	require.Contains(t, []int64{(dirtyBlockCount + 1) * block.Size, (dirtyBlockCount + 2) * block.Size}, resync.CopiedBytes)
+	copiedCount := int64(dirtyBlockCount + 1)
+	if format == 1 { // The crash has left no checksum in suspectBlock's region, so only an operator can accept it.
+		copiedCount--
+		_, err := p.ReadVolume(nodeA, "vm01", suspectBlock*block.Size, block.Size)
+		require.Error(t, err)
+		p.RunCommand(nodeA, 0, "repair", "--source", "a", "vm01", "--accept-loss", "--length", "64K")
+		reports = append(reports, "vm01 0+16 accepted-loss <nil> false")
+	}
+	require.Contains(t, []int64{copiedCount * block.Size, (copiedCount + 1) * block.Size}, resync.CopiedBytes)
 	require.Less(t, resync.TotalBytes, int64(vm00Size), "vm00's metadata was discarded as unusable")
 
 	// The extracted images are unchecked, so the nodes find the damaged block by themselves.
-	if format == 1 {
-		reports = append(reports, "vm01 5+1 unverified <nil> false") // No checksum tells the write to suspectBlock from damage.
-	}
 	reports = append(reports, "vm00 100+1 checksum-mismatch a true")
 	for _, node := range pairtest.Nodes {
 		p.WaitUntil("the damaged block is reported", func() bool { return slices.Contains(listReports(p, node), reports[len(reports)-1]) })

@@ -33,6 +33,8 @@ type Options struct {
 	// Socket is the vhost-user socket of the disk, which appears as /dev/vda. QEMU
 	// reconnects to it every second.
 	Socket string
+	// NBDExport, if not empty, makes Socket an NBD socket, and names the disk there.
+	NBDExport string
 	// Script is run by BusyBox's `sh -e`, after which the guest powers off. ext4 is
 	// available, /mnt and /tmp exist, and `read` receives what SendLine sends.
 	Script string
@@ -68,9 +70,14 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 		// Under TCG, QEMU 7.2 sends one CPU's MMIO access to the wrong device, or crashes, while another
 		// CPU maps or unmaps a PCI BAR. So the second CPU stays offline until initScript has loaded the drivers.
 		"-append", "maxcpus=1 console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
-		"-chardev", "socket,id=disk," + getReconnectOption(t, executable) + ",path=" + escapeOption(options.Socket),
-		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d,queue-size=%d",
-			cmp.Or(options.QueueCount, 2), cmp.Or(options.QueueSize, 128)),
+	}
+	queues := fmt.Sprintf("num-queues=%d,queue-size=%d", cmp.Or(options.QueueCount, 2), cmp.Or(options.QueueSize, 128))
+	if socket := escapeOption(options.Socket); options.NBDExport == "" {
+		arguments = append(arguments, "-chardev", "socket,id=disk,"+getReconnectOption(t, executable)+",path="+socket,
+			"-device", "vhost-user-blk-pci,chardev=disk,"+queues)
+	} else {
+		arguments = append(arguments, "-device", "virtio-blk-pci,drive=disk,"+queues, "-blockdev",
+			"nbd,node-name=disk,reconnect-delay=60,server.type=unix,server.path="+socket+",export="+options.NBDExport)
 	}
 	if options.SavePath != "" {
 		arguments = append(arguments, "-incoming", "exec:cat '"+options.SavePath+"'")

@@ -23,7 +23,7 @@ func TestSecondaryKeepsMetadataOfLateImage(t *testing.T) {
 			p.WriteVolume(nodeA, "vm00", 0, data)
 			p.StopNodes(syscall.SIGTERM, nodeB)
 			listMetadata := func() []string {
-				paths, err := filepath.Glob(p.GetPath(nodeB, "metadata/volumes/*.state"))
+				paths, err := filepath.Glob(p.GetPath(nodeB, "metadata/volumes/*.checkpoint"))
 				require.NoError(t, err)
 				return paths
 			}

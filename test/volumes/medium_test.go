@@ -127,7 +127,7 @@ func TestCloneThatIsAttachedWithoutRebootIsRefused(t *testing.T) {
 		"default image, clean stop": {false, syscall.SIGTERM, "", imageSize},
 		"default image, crash":      {false, syscall.SIGKILL, "", imageSize},
 		"one block of its own":      {true, syscall.SIGTERM, "", block.Size},
-		"without state files":       {true, syscall.SIGTERM, "metadata/volumes/*.state*", imageSize},
+		"without state files":       {true, syscall.SIGTERM, "metadata/volumes/*.checkpoint*", imageSize},
 		"without metadata":          {true, syscall.SIGTERM, "metadata", imageSize},
 	} {
 		t.Run(name, func(t *testing.T) {

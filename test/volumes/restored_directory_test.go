@@ -99,8 +99,8 @@ func TestOtherFileAtDefaultPathIsRefusedWhateverTheMetadata(t *testing.T) {
 		"restored":                      {syscall.SIGTERM, syscall.SIGTERM, ""},
 		"restored, with a repaired log": {syscall.SIGSTOP, syscall.SIGKILL, ""},
 		"restored, with a later state":  {syscall.SIGSTOP, syscall.SIGTERM, ""},
-		"restored without state files":  {syscall.SIGTERM, syscall.SIGTERM, "*.state*"},
-		"restored without a log":        {syscall.SIGTERM, syscall.SIGTERM, "*.log*"},
+		"restored without state files":  {syscall.SIGTERM, syscall.SIGTERM, "*.checkpoint*"},
+		"restored without a log":        {syscall.SIGTERM, syscall.SIGTERM, "../log*"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -49,6 +49,7 @@ func TestLoadNodeNamesInvalidKey(t *testing.T) {
 		"peer_timeuot = '1s'", "peer_timeout = 500", "peer_timeout = '2s'", "io_hold_timeout = '1s'", "verify_period = '1 day'",
 		"degraded_writes = 'yes'", "polling = 'on'", "buffer_pool_size = 'large'", "buffer_pool_size = 64", "on_promote = 'start vms'",
 		"hook_retries = -1", "metrics_address = 'localhost'", "log_level = 'loud'", "plaintext = 'no'",
+		"log_size = '4KiB'", "log_size = '1TiB'", "log_size = '8388609'", "degraded_flush = 'peer'",
 		"run_directory = '/" + strings.Repeat("x", 100) + "'",
 	} {
 		_, err := LoadNode(writeFile(t, nodeKeys+line+witnessTable))
