@@ -29,7 +29,7 @@ Only the converter reads formats 1 to 4. Its tests run on the frozen directories
 | upgrade: marked regions and unreadable blocks of format 1 | A refusal, `convert --allow-unresolved`, and then the checks of the data | Nothing proves those blocks |
 | upgrade: colliding CRC32C sums | A branch for format 4, whose archive is new | |
 | upgrade: restored configurations | Without `peer_address` | The previous program reads them too |
-| format: `TestReleasedFormats` | The previous program first runs on node a. Formats 1 to 3 need `convert --allow-unresolved`. In format 1, reads of the marked region fail until `repair --accept-loss`, where it was served and reported as `unverified`. The run directories are emptied. The checks of the data are the same | Its node a has crashed, and has a block without a good copy |
+| format: `TestReleasedFormats` | The previous program first runs on node a. Formats 1 to 3 need `convert --allow-unresolved`. In format 1, reads of the marked region fail until `repair --accept-loss`, where it was served and reported as `unverified`. The run directories are emptied. Format 5 has one report of the lost block, not two. The checks of the data are the same | Its node a has crashed, and has a block without a good copy |
 | e2e: `TestUpgradeFromEarlierRelease` | A crashed node first runs the previous program. No report is allowed. It waits until the primary has seen the witness's restart. The NBD cases have a Linux guest on NBD. Three cases run by default | The refusal. Without the wait, the secondary could stop before it had confirmed the record |
 | e2e: `TestNamedVolumeReservesSpaceForItsMetadataOrWarns` | Now `TestNamedVolumeNeedsSpaceForItsMetadata`: a refusal that leaves no file, in place of a warning | Metadata is allocated at the creation |
 | e2e: the small tmpfs | 80 MiB, not 64 | The log's two files take 16 MiB |

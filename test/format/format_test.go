@@ -100,11 +100,12 @@ func convertNodes(t *testing.T, p *pairtest.Pair, format int) {
 
 func checkArchive(t *testing.T, archivePath string) {
 	p := restoreArchive(t, archivePath)
-	reports := []string{"vm00 2+1 checksum-mismatch b true", "vm00 7+1 no-good-copy a false", "vm00 7+1 no-good-copy <nil> false"}
+	reports := []string{"vm00 2+1 checksum-mismatch b true", "vm00 7+1 no-good-copy <nil> false"}
 
 	var format int
 	if _, err := fmt.Sscanf(filepath.Base(archivePath), "format-%d.tar.gz", &format); err == nil && format < 5 {
 		convertNodes(t, p, format)
+		reports = append(reports, "vm00 7+1 no-good-copy a false") // Those releases also reported it for node a alone.
 	}
 
 	// Without peer and witness, node a can only show what it has loaded.

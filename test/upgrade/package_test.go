@@ -14,7 +14,8 @@ import (
 func TestPackageKeepsLastProgramOfEarlierFormat(t *testing.T) {
 	t.Parallel()
 	root, previous := t.TempDir(), pairtest.BuildRelease(t, 4)
-	installedPath, keptPath := filepath.Join(root, "usr/bin/twindisk"), filepath.Join(root, "usr/lib/twindisk/twindisk-previous")
+	installedPath := filepath.Join(root, "usr/bin/twindisk")
+	keptPath := filepath.Join(root, "usr/lib/twindisk/twindisk-previous")
 	runPreinst := func(action string) {
 		command := exec.CommandContext(t.Context(), "sh", "../../packaging/debian/preinst", action)
 		command.Env = append(os.Environ(), "DPKG_ROOT="+root)

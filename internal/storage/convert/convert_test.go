@@ -317,7 +317,8 @@ func TestPrimaryWithWriteThatItsListedPeerMayLackIsRefused(t *testing.T) {
 func TestSuspectBlocksOfFormat1AreNotTrusted(t *testing.T) {
 	f := newFixture(t, 1, "degraded", nodeA, 1)
 	whole := rangeset.Range{Count: 64}
-	require.True(t, f.editEnvelopes(".state", stateMagic, `"suspect":"[^"]*"`, fmt.Sprintf(`"suspect":%q`, encodeSet(whole))))
+	suspect := fmt.Sprintf(`"suspect":%q`, encodeSet(whole))
+	require.True(t, f.editEnvelopes(".state", stateMagic, `"suspect":"[^"]*"`, suspect))
 	for _, path := range f.listPaths(".summary") {
 		summary, _, err := envelope.Decode(summaryMagic, f.readFile(path))
 		require.NoError(t, err)
@@ -327,7 +328,8 @@ func TestSuspectBlocksOfFormat1AreNotTrusted(t *testing.T) {
 	f.requireRefusal(ErrUnresolved, "64 blocks that a crash has interrupted")
 	f.options.AllowsUnresolved = true
 	blocks := []rangeset.Range{whole}
-	require.Equal(t, convertedVolume{Dirty: blocks, Bad: blocks, Unknown: blocks}, f.requireConversion().volumes["vm01"])
+	expected := convertedVolume{Dirty: blocks, Bad: blocks, Unknown: blocks}
+	require.Equal(t, expected, f.requireConversion().volumes["vm01"])
 }
 
 func TestMembershipIsMigrated(t *testing.T) {
