@@ -28,6 +28,8 @@ Of the prototype's rules, `stored-peer-position` became `ClosePosition` and `Con
 - **Table B** takes E from a node that logged the record itself, and from the other only if that table has lost it. The model now loses a checksum too.
 - **Table C** had no row for a block of an adopted image, which has never had a checksum. Any readable copy matches it, so two different ones are `undecided`.
   That row in turn must not apply to a peer that has missed writes, or no first copy of such an image could finish. Only unit tests cover these two changes.
+- **Table C, row 2** also leaves two copies undecided that each match their own node's checksum, if the peer is up to date. Formats 1 to 3 used CRC32C, which two different copies can both match, and the conversion gives each its own hash.
+- **Table B, row 4** accepts no tear if E is lost, since it may have equalled N. Of two copies that match neither checksum, a blank one yields to the other. Only unit tests and the simulator cover the latter.
 
 ## A wrong guess
 

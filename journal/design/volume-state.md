@@ -47,3 +47,8 @@ Such a volume starts with under 8 MiB. Sets that are irregular in segments that 
 
 Instead, the last page of each file gets the old and the new CRC of each sector that a write-back is about to replace. A start reseals a page whose sectors all match one of the two, under its old generation.
 That costs one durable write of 4 KiB for each file and write-back, which writes up to 128 KiB. `TestTornTableSurvivesLossOfItsMirror` loses sums without that repair.
+
+## A write-back while the deltas load
+
+The simulator found stale checksums after a start. The tables share one cache, so a busy table could make another write back while that one was still loading its deltas, and store checksums that a later delta replaced.
+The package's own tests had one table, and missed it. Loading now suspends the write-back, which `TestOpenBesideBusyTable` shows.

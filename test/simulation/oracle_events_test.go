@@ -63,8 +63,11 @@ func (o *oracle) noteSwap() {
 			state.isStale = o.g.isExcluded(id) && (wasStale || len(b.open) > 0)
 			// A resync copies nothing from a source that cannot prove its copy.
 			lacksWrite := !o.isValid(b, state.content) || !bytes.Equal(state.content, source.content)
-			if wasStale && !state.isStale && (b.mayBeBad || b.lostAt != 0) && lacksWrite && state.damage == nil {
-				o.addDamage(id, b).isExcused = true
+			if wasStale && !state.isStale && (b.mayBeBad || b.lostAt != 0) && lacksWrite {
+				if state.damage == nil {
+					o.addDamage(id, b)
+				}
+				state.damage.isExcused = true
 			}
 		}
 	}
