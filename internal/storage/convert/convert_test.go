@@ -306,11 +306,19 @@ func TestInterruptedWritesAreDecided(t *testing.T) {
 	}
 }
 
+func TestPrimaryWithWriteThatItsListedPeerMayLackIsRefused(t *testing.T) {
+	f := newFixture(t, 4, "in-sync", nodeA, 1)
+	f.setEntries(logEntry{kind: kindWrite, position: 9, blocks: listBlocks(5)[0]},
+		logEntry{kind: kindDone, flags: flagInSnapshot, position: 9})
+	f.requireRefusal(ErrUnresolved, "the peer may lack its last writes")
+}
+
 // After a crash, format 1 drops the checksums of each marked region. Damage there must not replace the peer's copy.
 func TestSuspectBlocksOfFormat1AreNotTrusted(t *testing.T) {
 	f := newFixture(t, 1, "degraded", nodeA, 1)
 	whole := rangeset.Range{Count: 64}
-	require.True(t, f.editEnvelopes(".state", stateMagic, `"suspect":"[^"]*"`, fmt.Sprintf(`"suspect":%q`, encodeSet(whole))))
+	suspect := fmt.Sprintf(`"suspect":%q`, encodeSet(whole))
+	require.True(t, f.editEnvelopes(".state", stateMagic, `"suspect":"[^"]*"`, suspect))
 	for _, path := range f.listPaths(".summary") {
 		summary, _, err := envelope.Decode(summaryMagic, f.readFile(path))
 		require.NoError(t, err)
@@ -320,7 +328,8 @@ func TestSuspectBlocksOfFormat1AreNotTrusted(t *testing.T) {
 	f.requireRefusal(ErrUnresolved, "64 blocks that a crash has interrupted")
 	f.options.AllowsUnresolved = true
 	blocks := []rangeset.Range{whole}
-	require.Equal(t, convertedVolume{Dirty: blocks, Bad: blocks, Unknown: blocks}, f.requireConversion().volumes["vm01"])
+	expected := convertedVolume{Dirty: blocks, Bad: blocks, Unknown: blocks}
+	require.Equal(t, expected, f.requireConversion().volumes["vm01"])
 }
 
 func TestMembershipIsMigrated(t *testing.T) {
