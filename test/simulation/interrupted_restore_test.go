@@ -27,7 +27,7 @@ func TestWriteInFlightAtUndoneExclusionMayBeTorn(t *testing.T) {
 		r.writeAndFlush(b.index)
 		r.RunFor(commitTime)
 		backup := r.takeBackup(r.primary)
-		r.Hosts[r.secondary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", ExtraDelay: world.Delay{Min: time.Minute, Max: time.Minute}}
+		r.Hosts[r.secondary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", WriteDelay: time.Minute}
 		r.startRequest(b.volume, &block.Request{Op: block.OpWrite, Offset: b.index * block.Size, Length: block.Size})
 		r.RunFor(commitTime)
 		r.crash(r.secondary)
@@ -38,6 +38,10 @@ func TestWriteInFlightAtUndoneExclusionMayBeTorn(t *testing.T) {
 		r.restoreMetadata(r.primary, backup)
 		r.Witness.Wipe()
 		r.flipBit(r.secondary, b)
+		damaged := r.oracle.getCopy(r.secondary, b) // The oracle has seen the write end, and does not know that the restore has undone that.
+		b.allowCause(divergence.Unverified, nodeA, nodeB)
+		b.copies[r.secondary].damage.isAccepted = true
+		r.histories[b.volume].addContent(b.index, damaged, r.Now()).isDamage = true
 		r.recoverPair()
 		requireNoError(r.readBlock(b))
 		r.RunFor(time.Second)

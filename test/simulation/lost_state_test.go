@@ -44,7 +44,8 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 		"superblocks are removed": {isRebooted: true, isRemoved: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachRole(t, func(c *scenario, survivor block.NodeID) {
+			runSmallScenario(t, func(c *scenario) {
+				survivor := drawElement(c.simulation, bothNodes)
 				disk := c.Hosts[survivor].Disk
 				backup := disk.TakeSnapshot()
 				if idleBackup := c.takeIdleSnapshot(survivor); test.isIdleBackup {

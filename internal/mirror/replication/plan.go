@@ -192,6 +192,8 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 		p.cause, p.keepsOverwritten = divergence.Unverified, p.needsCopy && len(listed) > 1 && !b.copies[target].IsUnreadable
 	} else if p.needsCopy && len(listed) > 1 && (isClosed || b.copies[target].IsUnreadable) {
 		p.noteDamage(b, target) // A record is closed only once both nodes have the write.
+	} else if found := &b.copies[target]; p.needsCopy && len(listed) > 1 {
+		p.keepsOverwritten = found.Content != found.Stored && found.Content != input.New // Under restored metadata, it may be a later write.
 	}
 	return p, decision.Sum
 }
