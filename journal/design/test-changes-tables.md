@@ -23,6 +23,7 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 |---|---|
 | The files `payloads`, `payload_rules`, `replay_evidence`, `replay_restart`, `unlisted_payloads`, `unnamed_image`, `adopted_copy`, `diverged_conflict`, `diverged_payloads`, `flushed_payloads`, `restored_payloads`, `retained_conflict` and `retained_flush`, and `TestPeerTakesOverFromFullSoleNode` | A write that only a log holds, and its replay. Six of their histories still apply, and are in `sole_restore_test.go` |
 | `oracle_self_logged_write`, `oracle_self_payload_loss`, `oracle_self_write_back`, `oracle_unreleased_payloads` | The same, in the oracle's own tests |
+| `readmission_read_test.go` | None. It was deleted by mistake, and is back: a review found that its fault can occur without payloads, and that it failed |
 | `era_test.go` | The end of an era. Positions have none |
 | `rejection_fallback`, `lost_write_switchover`, `TestSurvivorOfOutageWaitsForUnreadableCopy`, `TestFlushWaitsUntilLostWriteIsOnBothDisks`, `TestFlushFailsAfterEventsWhileOnlyCopyOfWriteIsUnreadable`, `TestL16WriteThatOneNodeHoldsSurvivesFailedSyncAndTwoCrashes`, `TestRejectionForSeveralUnsharedWritesOverwritesNeitherCopy`, `TestFallbackReplacesOlderCopyAfterUnsharedWrite`, and the cases of `unlisted_write_failover` that lose the write | A power loss or a failed sync that drops an acknowledged write |
 | The cases `newer-state` and `.log.mirror` | A volume's own log and state files |

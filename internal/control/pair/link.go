@@ -20,16 +20,20 @@ const backgroundLinkParallelism = 2
 type loops struct {
 	// linkExecutors has one element for each connection of a link.
 	linkExecutors []eventloop.Executor
-	// volumeSchedulers holds every loop that a volume has used, and freeSchedulers those that no volume uses now.
-	volumeSchedulers, freeSchedulers []*task.Scheduler
+	// schedulers holds every loop that the log or a volume has used, and freeSchedulers those that no volume uses now.
+	schedulers, freeSchedulers []*task.Scheduler
+}
+
+func (p *Pair) createScheduler() *task.Scheduler {
+	created := task.NewScheduler(p.options.NewExecutor())
+	p.schedulers = append(p.schedulers, created)
+	return created
 }
 
 // takeScheduler returns a loop for one volume. Each volume has its own, so that none waits for another's disk.
 func (p *Pair) takeScheduler() *task.Scheduler {
 	if len(p.freeSchedulers) == 0 {
-		created := task.NewScheduler(p.options.NewExecutor())
-		p.volumeSchedulers = append(p.volumeSchedulers, created)
-		return created
+		return p.createScheduler()
 	}
 	reused := p.freeSchedulers[0]
 	p.freeSchedulers = p.freeSchedulers[1:]

@@ -226,10 +226,7 @@ func New(options Options) *Pair {
 // Abandon frees the tasks of a pair whose loops run no more callbacks.
 func (p *Pair) Abandon() {
 	p.Scheduler.Abandon()
-	if p.shared.Store != nil {
-		p.shared.Store.Abandon()
-	}
-	for _, scheduler := range p.volumeSchedulers {
+	for _, scheduler := range p.schedulers {
 		scheduler.Abandon()
 	}
 }

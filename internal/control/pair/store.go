@@ -32,7 +32,7 @@ func (p *Pair) openLog(t *task.Task) (err error) {
 	for index := range seed {
 		seed[index] = byte(options.Random.Uint32())
 	}
-	p.shared.Store, err = replica.OpenStore(t, task.NewScheduler(options.NewExecutor()), replica.Options{
+	p.shared.Store, err = replica.OpenStore(t, p.createScheduler(), replica.Options{
 		Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger,
 		LogPath: p.getMetadataPath(LogName), LogSize: cmp.Or(options.LogSize, replica.DefaultLogSize),
 		DiskID: p.stored.Membership.Disk, Random: rand.NewChaCha8(seed).Uint64, DiskTimeout: options.DiskTimeout,

@@ -318,9 +318,6 @@ func (s *Store) Stop(t *task.Task) error {
 	})
 }
 
-// Abandon frees the tasks of a store whose loop runs no more callbacks.
-func (s *Store) Abandon() { s.log.Abandon() }
-
 // Close follows the Close of every replica.
 func (s *Store) Close(t *task.Task) error {
 	return s.runLocked(t, func(t *task.Task) error {
