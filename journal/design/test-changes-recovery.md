@@ -26,6 +26,7 @@ The targets are the files that a node has, so they are now `log`, `ID.checkpoint
 | `TestCommandFailsAtContentThatNoTornWriteBackExplains`, `TestCommandCompletesImageOverTornContent`, `TestCommandLeavesUnexplainedContentWithoutWitness`, `TestCommandLeavesPreviousVersionUntilWitnessAnswers` | Now the rows of `TestOtherContentUnderUnflushedWriteOfSoleNodeIsNeitherServedNorOverwritten`. Such content is damage now, and no log has the data |
 | `TestCommandCompletesImagesOfCrashedSoleNode`, `TestCommandLeavesConflictOfUnlistedVolumeWithoutWitness` | Deleted with `volume complete`: no write is only in a log |
 | `TestSurvivorWithoutItsLogsIsPromoted` | Reads fail until `repair --accept-loss`, which it runs. The damaged block must now fail too |
+| `TestRejoinNeverReplacesUnreadableCopyByDamage` | The rejoined copy is no source, even once it is readable. The test runs `repair --accept-loss`, and checks the data as before |
 | `TestPairRejoinsWithEverySecondBlockDirty` | Edits the checkpoint in place of the state file |
 
 ## test/verify and test/attach

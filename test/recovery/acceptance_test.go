@@ -101,7 +101,7 @@ func TestOperatorAcceptsLossOnNodeThatServesAloneAfterOutage(t *testing.T) {
 	p.StartNodes(nodeA)
 	promoteNode(p.Pair, nodeA)
 	p.requireOldBlocksFail(nodeA)
-	p.acceptOwnBlocks(nodeA, firstOldIndex, oldCount)
+	p.acceptBlocksOf(nodeA, firstOldIndex, oldCount)
 	p.RequireContent(nodeA, "vm00", 0, p.expected)
 	rejoinNode(p.Pair, nodeB)
 	p.requireBlocks(0, 0)

@@ -253,7 +253,7 @@ func TestSurvivorWithoutItsLogsIsPromoted(t *testing.T) {
 	})
 	p.AwaitInSync()
 	p.requireReadsFail(nodeA, 100, 50)
-	p.acceptOwnBlocks(nodeA, 100, 50)
+	p.acceptBlocksOf(nodeA, 100, 50)
 	p.RequireContent(nodeA, "vm00", 100*block.Size, p.expected[100*block.Size:150*block.Size])
 	p.requireReadsFail(nodeA, 300, 1)
 	// No checksum tells the damage from a degraded write, so the other copy must be kept.

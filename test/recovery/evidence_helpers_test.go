@@ -114,10 +114,10 @@ func promoteNode(p *pairtest.Pair, node block.NodeID) {
 	p.AwaitDegraded(node)
 }
 
-// acceptOwnBlocks makes node serve its own copy of count blocks from firstIndex.
-func (p *filledPair) acceptOwnBlocks(node block.NodeID, firstIndex, count int) {
+// acceptBlocksOf makes the pair serve the copy on node of count blocks from firstIndex.
+func (p *filledPair) acceptBlocksOf(node block.NodeID, firstIndex, count int) {
 	p.t.Helper()
-	repair := p.StartCommand(node, "repair", "vm00", "--source", node.String(), "--accept-loss",
+	repair := p.StartCommand(p.waitUntilServing(), "repair", "vm00", "--source", node.String(), "--accept-loss",
 		"--offset", strconv.Itoa(firstIndex*block.Size), "--length", strconv.Itoa(count*block.Size))
 	require.Contains(p.t, []int{0, 1}, repair.AwaitExitCode(), "%s", &repair.ErrorOutput)
 }

@@ -73,8 +73,8 @@ func TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted(t *testing.T) {
 				p.MakePrimary(node)
 				p.requireReadsFail(node, soleWriteIndex, soleWriteCount+1)
 			}
-			p.acceptOwnBlocks(nodeA, 0, damagedIndex)
-			p.acceptOwnBlocks(nodeA, damagedIndex+1, filledBlockCount-damagedIndex-1)
+			p.acceptBlocksOf(nodeA, 0, damagedIndex)
+			p.acceptBlocksOf(nodeA, damagedIndex+1, filledBlockCount-damagedIndex-1)
 			p.requireBlocks(damagedIndex, 1)
 		})
 	}
@@ -102,7 +102,7 @@ func TestSoleNodeServesBlocksOfLostChecksumPageOnceTheyAreAccepted(t *testing.T)
 			require.Equal(t, nodeA, p.AwaitInSync())
 			if damagedFileCount == 2 {
 				p.requireReadsFail(nodeA, firstOldIndex, oldCount)
-				p.acceptOwnBlocks(nodeA, 0, filledBlockCount)
+				p.acceptBlocksOf(nodeA, 0, filledBlockCount)
 			}
 			p.requireBlocks(0, 0)
 		})

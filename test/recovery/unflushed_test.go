@@ -173,7 +173,7 @@ func TestRestoredMetadataOfSoleNodeLeavesLaterWrite(t *testing.T) {
 	p.StopNodes(syscall.SIGTERM, nodeB)
 	promoteNode(p.Pair, nodeA)
 	p.requireReadsFail(nodeA, soleWriteIndex, soleWriteCount)
-	p.acceptOwnBlocks(nodeA, soleWriteIndex, soleWriteCount)
+	p.acceptBlocksOf(nodeA, soleWriteIndex, soleWriteCount)
 	p.RequireContent(nodeA, "vm00", 0, p.expected)
 	rejoinNode(p.Pair, nodeB)
 	p.requireBlocks(0, 0)

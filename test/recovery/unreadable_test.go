@@ -176,6 +176,8 @@ func TestRejoinNeverReplacesUnreadableCopyByDamage(t *testing.T) {
 	p.requireOldBlocksFail(nodeA)
 	p.requireOldBlocksInImage(nodeB, "cold")
 	p.setDiskFault(nodeB, "")
+	p.requireOldBlocksFail(nodeA) // The rejoined node is no source without this command.
+	p.acceptBlocksOf(nodeB, firstOldIndex, oldCount)
 	p.waitUntilHealthy()
 	p.requireBlocks(0, 0)
 }
