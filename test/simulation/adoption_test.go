@@ -15,7 +15,8 @@ import (
 
 var (
 	adoptedContent, foreignContent = bytes.Repeat([]byte{1}, block.Size), bytes.Repeat([]byte{2}, block.Size)
-	adoptionSpec                   = admin.VolumeSpec{Name: coldVolume, Provisioning: admin.Adopted, Paths: [2]string{coldPath, coldPath}}
+	// adoptionSpec skips the read of the image's header, so that the first read follows the change of the catalog.
+	adoptionSpec = admin.VolumeSpec{Name: coldVolume, Provisioning: admin.Adopted, Paths: [2]string{coldPath, coldPath}, AllowsAnyHeader: true}
 )
 
 func fillImage(disk *world.Disk, content []byte) {
