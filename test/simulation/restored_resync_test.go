@@ -83,3 +83,40 @@ func TestRestoredSourceRestartsTwiceBeforeItsTargetReturns(t *testing.T) {
 		}
 	})
 }
+
+// The source has cleared its dirty set, and the target has not stored the next checkpoint number.
+func TestTargetIsRestoredToBeforeCopyThatIsNoLongerDirty(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeWithoutSecondary()
+		target, isCopied := c.Hosts[c.secondary].Disk, false
+		target.Faults = world.DiskFaults{PathSuffix: coldPath, WriteDelay: 100 * time.Millisecond}
+		c.start(c.secondary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return c.getStatus(c.primary).Resync.Running }), "no resync")
+		c.RunFor(30 * time.Millisecond)
+		c.takeSnapshot(c.secondary)
+		target.OnApply = func(path string, op *store.Op) { isCopied = isCopied || path == coldPath && op.Kind == store.Write }
+		require(c.RunUntil(time.Second, func() bool { return isCopied }), "the block was not copied")
+		target.Faults = world.DiskFaults{PathSuffix: superblockPath, WriteDelay: time.Second}
+		c.RunFor(200 * time.Millisecond)
+		c.cutPower(c.secondary)
+		target.Restore(*c.snapshots[c.secondary])
+		target.Faults = world.DiskFaults{}
+		c.start(c.secondary)
+		c.awaitInSync()
+		c.requireEqualColdBlock()
+	})
+}
+
+// The second record would otherwise make the first one's checksum the previous one, which the image has never had.
+func TestRepeatedFailedWritesLeavePreviousContentWithoutReport(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeWithoutSecondary()
+		disk := c.Hosts[c.primary].Disk
+		disk.Faults = imageFaults["full disk"]
+		for range 2 {
+			require(c.writeBlocks(c.primary, coldVolume, 77, 1) != nil, "a write to a hole of a full disk has succeeded")
+		}
+		requireNoError(c.executeOn(c.primary, coldVolume, &block.Request{Op: block.OpRead, Offset: 77 * block.Size, Length: block.Size}))
+		c.requireRecovery()
+	})
+}

@@ -181,8 +181,8 @@ func TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode(t *testing.T) {
 	runHistory(t, nodeA, func(s *simulation, p *process) {
 		s.stopVM(p.vm)
 		uri := s.writeThroughURI(nodeA)
-		backup := s.Hosts[nodeA].Disk.TakeSnapshot()
 		s.stopDaemon(nodeA)
+		backup := s.Hosts[nodeA].Disk.TakeSnapshot() // An earlier one would lack the end of the log, and with it checksums.
 		s.waitUntil("failed over", func() bool { return s.isServing(nodeB) })
 		requireNoError(s.runTool(s.volumes[0], block.OpWrite))
 		s.stopDaemon(nodeB)
