@@ -15,6 +15,6 @@ A guest's write of 512 bytes replaced the peer's whole block, which was not kept
 
 **Cost.** That partial write gets EIO until `repair --source` or a write of the whole block. Every partial write looks up the reports in memory; this was not timed.
 
-**What remains.** A sole node cannot compare, so it accepts the partial write, and the resync saves the peer's copy. A partial write before the first report is not noticed, like any write over unread damage.
+**What remains.** In format 5 a sole node refuses the partial write too (`TestPartialWriteOfSoleNodeToUndecidedBlockFails`). A partial write before the first report is not noticed, like any write over unread damage.
 
 **Tests.** The three in `test/upgrade/undecided_test.go` fail without the fix. `TestDecideOnEvidenceOfEarlierFormats` has two new cases.

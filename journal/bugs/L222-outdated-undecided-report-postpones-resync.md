@@ -10,7 +10,7 @@
 
 **Cost.** The first whole write to such a block waits for a write of the reports. Every write of whole blocks looks up the reports in memory. Neither was timed.
 
-**What remains.** After a sole node's partial write to a block that is still undecided, the resync waits for room in the quarantine, as intended: the peer's copy may be the right one. `status` then shows the quarantine's warning and `can_fail_over: false`.
+**In format 5,** a sole node refuses a partial write to a block that is still undecided, so no resync waits for the quarantine.
 
 **Earlier attempts.** The first fix kept the rewritten blocks in the primary's memory, and a later tester showed that a restart or a failover forgot them.
 A recheck after the write would not help a sole node, which cannot compare. Exempting a target whose checksum has the current format is wrong: two copies that each match such a checksum can be undecided too.

@@ -46,8 +46,15 @@ which would otherwise make its copy win.
 
 ## Measurements
 
-`TestUpgradeFromEarlierRelease`, from 0.4.0, with logs of 8 MiB on tmpfs and a busy machine: the longest pause of a Linux guest was 0.4 to 0.8 s.
-The default log adds the time to write 512 MiB, which was not measured under guests.
+`TestUpgradeFromEarlierRelease` with three volumes of 64 MiB, on a busy machine, one run of each case:
+
+| From | Log | Cases that pass | Longest pause of the Linux guest |
+|---|---|---|---|
+| 0.4.0 | 8 MiB on tmpfs | 10 of 10 | 0.4 to 0.8 s |
+| 0.4.0 | The default, on a virtual disk | 3 of 3 | 0.9 to 1.3 s |
+| Format 3 | 8 MiB on tmpfs | 10 of 10 | 1.1 to 1.2 s |
+| Format 2 | The same | 9 of 10. On NBD, a write failed at the old program's clean stop | 1.1 to 1.2 s |
+| 0.2.1 | The same | 4 of the 9 that ran. In the others a crashed node could not reach an old peer, and was refused | 1.1 to 1.2 s |
 
 ## Space
 

@@ -5,7 +5,7 @@ Both come from 50,000 seeds of `TestRandomFaults` on b3625e5, with `-min-storage
 ## Seed 60006351: a report of `unverified` counted as false
 
 A sole node's write-back failed on a full disk. It readmitted its peer, which took over. The node then lost power, and a block of which its log still held a payload was damaged.
-Its replay saved that content and reported `unverified`, as the [format](../../docs/format.md#payloads) says: it cannot tell damage from a torn write-back.
+Its replay saved that content and reported `unverified`, as format 4 specified: it cannot tell damage from a torn write-back.
 
 The oracle assumed that a payload is released once the peer holds the write. It now allows that report for a block that had a payload when a change of the volume's image failed, until the pair is in sync again.
 It still requires the quarantine. `TestOracleAllowsReplayConflictAfterHandover` failed before, and `TestOracleLimitsReplayConflictToUnreleasedPayload` shows the limits.
