@@ -26,16 +26,15 @@ type plantedFault struct {
 
 var plantedFaults = []plantedFault{
 	{"acknowledge-before-done", []string{"kill-amid-sync-secondary", "slow-disk-secondary"}, "lost-write on"},
-	{"skip-peer-sync", []string{"kill-quick-secondary"}, "lost-durable-write on"},
+	{"image-write-not-durable", []string{"kill-quick-secondary", "power-loss-degraded"}, "lost-(durable-)?write on"},
 	{"no-epoch-wait", []string{"kill-amid-sync-secondary"}, "epoch-order on"},
 	{"promote-stale-node", []string{"start-stale-node"}, "lost-(durable-)?write on"},
-	{"dropped-dirty-bit", []string{"cut-link-long"}, "(different-copies|lost-(durable-)?write) on"},
+	{"sole-write-not-dirty", []string{"cut-link-long"}, "(different-copies|lost-(durable-)?write) on"},
 	{"read-without-lease", []string{"isolate-long-timeout"}, `lost-(durable-)?write on \S+ \S+ read `},
 	{"skip-image-check", []string{"old-image-secondary"}, "(different-copies|lost-(durable-)?write) on"},
 	// The checksums usually expose the missing writes first, in reports that no injected damage explains.
 	{"ignored-write-error", []string{"failing-writes-secondary"}, "(different-copies|lost-(durable-)?write|false-divergence) on"},
 	{"trust-restored-witness", []string{"old-witness-and-stale-node"}, "lost-(durable-)?write on"},
-	{"no-degraded-sync", []string{"power-loss-degraded"}, "lost-(durable-)?write on"},
 	{"no-freeze-copy", []string{"cut-link-short", "cut-witness"}, "(different-copies|unstable-data|false-divergence) on"},
 }
 
