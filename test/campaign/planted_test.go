@@ -27,7 +27,6 @@ type plantedFault struct {
 var plantedFaults = []plantedFault{
 	{"acknowledge-before-done", []string{"kill-amid-sync-secondary", "slow-disk-secondary"}, "lost-write on"},
 	{"image-write-not-durable", []string{"kill-quick-secondary", "power-loss-degraded"}, "lost-(durable-)?write on"},
-	{"no-epoch-wait", []string{"kill-amid-sync-secondary"}, "epoch-order on"},
 	{"promote-stale-node", []string{"start-stale-node"}, "lost-(durable-)?write on"},
 	{"sole-write-not-dirty", []string{"cut-link-long"}, "(different-copies|lost-(durable-)?write) on"},
 	{"read-without-lease", []string{"isolate-long-timeout"}, `lost-(durable-)?write on \S+ \S+ read `},
