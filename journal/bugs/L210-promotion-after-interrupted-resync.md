@@ -13,3 +13,5 @@
 **Rejected.** A promotion could accept any content in a marked region. That would serve damage too.
 
 **Test.** `TestRepairThatSurvivesPowerLossIsReadable`.
+
+**In 0.5.0** a copy precedes its entry in the log again. After a forced promotion, the blocks whose copies were in flight fail their reads until `repair --accept-loss`. Test: `TestCopyThatPowerLossInterruptsNeedsOneCommandAfterPromotion`.

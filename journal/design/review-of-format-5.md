@@ -13,17 +13,42 @@ It did not read the checksum table, the converter's parsers or the catalog's mer
 | A replica that awaited a full comparison was never taken for rolled back, although its dirty set shrinks. It was listed without a flushed write | One restore to the middle of a first copy | `TestTargetOfFirstCopyIsRestoredToEarlierPartOfIt`, 7 of 8 | Fixed |
 | A resync settled an open record without a dirty mark or a new peer position. The target was listed with the old block, after the source had served the new one | One restore to just before that copy | `TestTargetIsRestoredToBeforeSettlementOfOpenRecord`, 6 of 8 | Fixed |
 | Service alone raised the position above the one that exposed a restore. The pair was in sync with two different copies, each of which matched its checksum | A restore of a resync's source, and two starts | `TestRestoredSourceRestartsTwiceBeforeItsTargetReturns`, 8 of 8 | Fixed, with a stored field |
-| The secondary closed a write that had failed on a full sole node, and that node then failed the block's reads ([S162](../bugs/S162-read-fails-before-readmission.md)) | A full disk just before a readmission | `TestReadSucceedsAfterFailedWritesBeforeReadmission`, 8 of 8 | Open |
+| The secondary closed a write that had failed on a full sole node, and that node then failed the block's reads ([S162](../bugs/S162-read-fails-before-readmission.md)) | A full disk just before a readmission | `TestReadSucceedsAfterFailedWritesBeforeReadmission`, 8 of 8 | Fixed |
+| The converter left two listed nodes with different copies of an unacknowledged write | A clean stop of both, without an exclusion | Reading. `test/upgrade/both_listed_test.go` then showed it | Refused |
 | A guest's write left its block in the secondary's dirty set. A change of condition could deadlock on a full ring. The creation of an image blocked all checkpoints | | Reading | Fixed |
 
 The first needs two blocks, and the next three an instant within a resync. The recovery model has one block, and the simulator's random faults had reached none of them.
 Three come from one departure from the design: a peer is checked by one position for each volume, and not by its log position with the run's ID. **Any new code that raises a position, or ends a record without a dirty mark, needs the same check.**
 
-Reading found no defect in the log's handling of failed, torn and stale batches, in the state's chain, or in growth and deletion. That is no proof: the simulator found a defect in the loading of the state at the same time.
+Reading found no defect in the log's handling of failed, torn and stale batches, in the state's chain, or in growth and deletion. That is no proof: at the same time, the tests found a defect in the loading of the state, and a rejoin that served old data. This review had missed both.
+The fixes added the stored fields `OwnSeriesStart` and `HasForeignContent`. The review read them, and did not run the model.
 
 ## Changed tests
 
-The histories of S162 and of a sole node with a truncated image and no checksums had been dropped, although their faults can still occur. The latter now needs one command, and is `TestSoleNodeWithTruncatedImageAndNoChecksumsNeedsOneCommand`.
+The review compared the simulator's oracle and tests, `test/history`, the campaign's checks, and the tests of recovery, verify, volumes, upgrades and formats with those of 0.4.0, and with the lists `test-changes-*.md`.
+Of the unit tests that went with the packages of format 4, it read only the names of those that a bug's file cites as its only test. It did not compare the unit tests of `membership`, and only sampled those of `catalog`.
+
+The oracle and `test/history` are stricter on acknowledged writes. These histories had been dropped, although their faults can still occur:
+
+| History | Now |
+|---|---|
+| [S162](../bugs/S162-read-fails-before-readmission.md) | Restored. It failed: see above |
+| [S34](../bugs/S34-crash-congests-checksum-cache.md), whose fix had no test left | Restored, with the same bounds. One test fails without the fix |
+| The truncation in `TestExcludedPeerReplacesLostChecksumsOfUnwrittenBlocks`, with which that test fails | `TestSoleNodeWithTruncatedImageAndNoChecksumsNeedsOneCommand`. Reads fail until `repair --accept-loss`, where 0.4.0 took the peer's checksums |
+| [L210](../bugs/L210-promotion-after-interrupted-resync.md) | `TestCopyThatPowerLossInterruptsNeedsOneCommandAfterPromotion`. The blocks whose copies were in flight need `repair --accept-loss`, where 0.4.0 served them |
+
+These checks of the data are looser than in 0.4.0. Each follows from an assumption below, and is accepted:
+
+| Test | Outcome | Assumption |
+|---|---|---|
+| `TestUnexplainedBytesAreKeptOrCountedAsRefused` | With a full quarantine, later writes under restored metadata are lost | L55 |
+| `TestFlushedWriteIsKeptAfterRollbackOfBothLogs` | A flushed write is overwritten, kept and reported. A second file of the log used to expose that | K08 |
+| The history "A survivor's damage passes as a tear" | Damaged bytes are served as `unverified`, where the excluded peer's copy was used. The survivor knows that its own write has completed, so a close entry for that alone would narrow this | K11 |
+| The history "A promoted node's lost write passes as an interrupted one" | A disk has dropped an acknowledged write whose record is open, and the previous content is served without a report | K11 |
+| `TestDiskWithRecordedIdentityNeedsNoOperatorAfterReboot` | A clone's bytes are overwritten | L56 |
+
+Three weaknesses stay. The new outcomes of the block histories were generated by the product, so only the oracle vouches for them. Scenarios without the oracle accept a report of `unverified` if either node has torn the block.
+`requireFirstBlock` accepts the loss whenever a read fails, so it checks the data, but not whether the command was needed.
 
 ## Rows that left the known issues
 
@@ -35,8 +60,8 @@ An assumption needs two histories that leave the same state everywhere, and need
 | K13 | Assumption | A write over damage and one over intact bytes leave the same disks |
 | L91 | Assumption | A write to a device during its adoption, before the block's first read, equals one before the command. 0.4.0 already assumed that only twindisk writes to the images |
 | L65 | Assumption | Clones of which one keeps its hardware ID and address equal a power loss with one replaced server |
-| K08 | Assumption | A restore of every listed node and of the witness to one instant equals a power loss. So does that of a sole node to an instant since its last flush |
-| K11 | Assumption | Under an open record, damage to every listed copy equals a tear. A flush now closes the record |
+| K08 | Assumption | A restore of every listed node equals a power loss if the witness was restored too, or has learned nothing since: a sole node's since its last flush, or a pair's within about 2 s |
+| K11 | Assumption | Under an open record, damage to every listed copy equals an interrupted write. A flush now closes the record |
 | L55, S100 | Assumption, a case of K08's | If the metadata and the witness are restored without the image, its later writes equal damage on one node, which must be repaired without an operator. Keeping them without a bound made that repair wait. **This loses what 0.4.0 kept,** once the quarantine is full |
 | K15, K12, K16 | Reclassified | Reads fail or the node waits, nothing is overwritten, and a test runs the command and checks the data |
 | L194 | Reclassified | No read returns the old bytes, and the peer keeps the data. No sample can find every partial rollback |
