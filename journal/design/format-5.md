@@ -30,7 +30,8 @@ Package `replica` encodes them. Each has a kind, flags, a volume ID, a write pos
 | `settlement` | A record that is closed from the start: a decision of table B, a repair or a resync's copy. Flags `bad` and `dirty` | The same, and the blocks' earlier records end |
 | `clean` | The peer has these blocks | They leave the dirty set |
 | `hole` | The blocks are holes on both nodes | A missing checksum becomes that of zeros |
-| `advance` | A new series of positions starts | Raises the position |
+| `advance` | The peer has reached a position without a write | Raises the position |
+| `own series`, `shared series` | Service alone, or a connection, starts a series of positions | The same, and sets or clears `OwnSeriesStart` |
 | `dirty`, `finish` | An adoption starts; guests may use the volume | The blocks become dirty; the stage changes |
 
 **The table is table B's previous checksum E.** It never has the checksum of a block's newest open record, so no write looks E up, and no
@@ -51,6 +52,14 @@ that is 500,000 records to hold and to exchange at a connection, and a checkpoin
 - **A peer whose position is below that is rolled back.** Otherwise it has every record that this node has closed, and adopts only open ones.
 - A node that has no open record for a block has closed all that the other has, and its table holds the result.
 - A sole node marks a block dirty when it closes the record. So a resync compares both dirty sets and both nodes' open records.
+
+One number for each volume proved weaker than it looked: [the review](review-of-format-5.md) found three restores that it missed. So these rules hold too:
+
+- Every replica's position is checked, whatever its condition. Clearing a dirty mark, or settling an open record, first raises `PeerPosition`.
+- Service alone raises the position, which would hide a restore. The peer's knowledge is therefore compared with the position before `OwnSeriesStart`.
+- The run directory has each `PeerPosition` too, so a node that loses its own data still exposes its peer's restore.
+
+The recovery model has neither these fields nor a second block. Only the simulator checks them.
 
 A checkpoint is then local, and needs no message. A payload record is closed before the peer has it, so it is kept, offered for adoption
 and stored by checkpoints like an open one until the peer confirms it.
@@ -88,6 +97,12 @@ The state has 32 KiB for those records. More need free space, and on a full disk
 That is two callbacks on each node, and no allocation. A flush waits on the primary until the earlier writes are done on both nodes, which is also
 the barrier for later writes. Both nodes then `Sync` their close entries. The secondary needs no flush order of its own.
 A write that fails, or whose link ends, stays open: `Abandon`. It is repeated under a new position, or table B decides it.
+If it fails only on the primary, an `Abandon` frame keeps the secondary from closing it with the later ones.
+
+**A sole node's flush or FUA write waits for the witness without a lock,** so only that request is late. `degraded_flush = "local"` skips the wait, for a distant witness.
+One publication serves all waiting volumes.
+
+**After a forced promotion, a block without a good copy loses its checksum** if the discarded copy may match it. Otherwise the discarded bytes would repair the promoted node once their node is listed.
 
 ## Replica
 
@@ -124,3 +139,5 @@ A reader refuses an unknown entry kind or flag.
 `go test -run '^$' -bench Write ./internal/storage/replica` measures a replica and the log without system calls: a record, a batch of its
 own, the image write, the close entry, the table, and a share of the checkpoints. On a busy 32-vCPU AMD EPYC VM, one run gave 1.6 µs for each write
 with 1 volume, 1.5 with 40 and 1.8 with 200, and no allocation.
+
+A volume whose checksums are all lost is bad, holes included, so every scan walks all of it in jobs of 128 KiB. That is correct, but slow for a large sparse volume.

@@ -84,7 +84,7 @@ func TestRestoredSourceRestartsTwiceBeforeItsTargetReturns(t *testing.T) {
 	})
 }
 
-// The source has cleared its dirty set, and the target has not stored the next checkpoint number.
+// The source has cleared its dirty set, and has not stored the next checkpoint number.
 func TestTargetIsRestoredToBeforeCopyThatIsNoLongerDirty(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.writeWithoutSecondary()
@@ -92,12 +92,13 @@ func TestTargetIsRestoredToBeforeCopyThatIsNoLongerDirty(t *testing.T) {
 		target.Faults = world.DiskFaults{PathSuffix: coldPath, WriteDelay: 100 * time.Millisecond}
 		c.start(c.secondary)
 		require(c.RunUntil(recoveryTimeout, func() bool { return c.getStatus(c.primary).Resync.Running }), "no resync")
-		c.RunFor(30 * time.Millisecond)
+		c.RunFor(70 * time.Millisecond)
+		c.Hosts[c.primary].Disk.Faults = world.DiskFaults{PathSuffix: superblockPath, WriteDelay: time.Second}
 		c.takeSnapshot(c.secondary)
 		target.OnApply = func(path string, op *store.Op) { isCopied = isCopied || path == coldPath && op.Kind == store.Write }
 		require(c.RunUntil(time.Second, func() bool { return isCopied }), "the block was not copied")
-		target.Faults = world.DiskFaults{PathSuffix: superblockPath, WriteDelay: time.Second}
 		c.RunFor(200 * time.Millisecond)
+		c.Hosts[c.primary].Disk.Faults = world.DiskFaults{}
 		c.cutPower(c.secondary)
 		target.Restore(*c.snapshots[c.secondary])
 		target.Faults = world.DiskFaults{}
