@@ -86,3 +86,20 @@ func TestSwapStaysPendingAfterEarlierTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedExclusionWaitsForPeerSwap(t *testing.T) {
+	f := newFixture(t)
+	f.disconnect()
+	f.b.failSwap(ErrSwapRefused)
+	f.a.failSwap(ErrSwapRefused)
+	f.run(time.Second, f.a)
+	f.requirePendingSwap()
+	f.run(2*RenewalTimeout, f.a) // Node b's read takes this long.
+	require.False(t, f.witness.Record.Degraded, "node a has repeated its exclusion")
+
+	for deadline := f.now + RefusalTimeout; !f.witness.Record.Degraded; f.run(tickInterval, f.a) {
+		require.Less(t, f.now, deadline, "a peer whose swap stays pending delays the exclusion without a bound")
+		_, err := f.connect(f.a, f.b)
+		require.Error(t, err)
+	}
+}
