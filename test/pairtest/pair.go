@@ -153,13 +153,20 @@ func ReadText(path string) string {
 	return string(content)
 }
 
-// LogState logs each node's status and the end of its log.
+// LogState logs each node's status, and the end of its log and of the first witness member's.
 func (p *Pair) LogState() {
 	for _, node := range Nodes {
-		status, lines := p.GetStatus(node), strings.Split(ReadText(p.GetPath(node, "node.log")), "\n")
+		status := p.GetStatus(node)
 		status.Volumes = nil
-		p.t.Logf("node %s: %+v\n%s", node, status, strings.Join(lines[max(0, len(lines)-40):], "\n"))
+		p.t.Logf("node %s: %+v\n%s", node, status, readLastLines(p.GetPath(node, "node.log"), 40))
 	}
+	witnessDirectory := filepath.Dir(cluster.WitnessConfigPath(p.Directory))
+	p.t.Logf("witness:\n%s", readLastLines(filepath.Join(witnessDirectory, "witness.log"), 10))
+}
+
+func readLastLines(path string, lineCount int) string {
+	lines := strings.Split(ReadText(path), "\n")
+	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
 }
 
 // GetPath returns a path in node's directory.
