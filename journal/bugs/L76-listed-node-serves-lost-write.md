@@ -22,3 +22,5 @@ primary or a switchover, because only its memory tells this state from that of a
 **Tests.** `TestSurvivorDoesNotServeBlockWhoseWriteItLost` and `TestFlushFailsWhileOnlyCopyOfWriteIsUnreadable`.
 
 **Later finds.** Testers of this fix found L108, which is fixed, and L111. [L208](L208-torn-survivor-beside-unreadable-copy.md) is a further case.
+
+**Closed in 0.5.0.** An acknowledged write is durable on both listed nodes, so a flush never depends on one unreadable copy. If the other copy is damaged, both nodes have a storage fault, and reads fail. Tests: `TestSurvivorDoesNotServeBlockWhoseWriteItLost` and `TestBlockWhoseOnlyCopyIsUnreadableIsResolved`.

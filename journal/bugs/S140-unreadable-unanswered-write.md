@@ -1,6 +1,6 @@
 # S140: a bad sector under an unanswered write is not repaired after an outage
 
-**Found by** a model that reviewed the checkers, and by the simulator. **State:** fixed if the peer has run since before the write, and otherwise open.
+**Found by** a model that reviewed the checkers, and by the simulator. **State:** see the last paragraph. Until 0.5.0: fixed if the peer has run since before the write, and otherwise open.
 
 **How it shows.** Only the primary records a write, and loses power. A copy of that block then becomes a bad sector. Reads fail until it is rewritten, although the other copy is intact and no guest saw the write succeed.
 
@@ -23,3 +23,5 @@ A truncated or replaced image of that peer makes all its blocks unresolved, whic
 **Rejected.** The log's position at the reboot would outlast a restart, but a rolled-back log file lowers it.
 
 **Tests.** `TestBadSectorUnderUnansweredWriteIsRepairedAfterEarlierOutage` and `TestDecideOnUnreadableWrites`. `TestBadSectorStaysUnreadableBesideWriteThatStartedWithoutPeer` and `TestBadSectorIsUnreadableDuringResyncOfTruncatedImage` show the open cases.
+
+**Closed in 0.5.0.** A copy that matches the previous checksum decides a record that no node has closed: `TestBadSectorIsRepairedBesideWriteThatStartedWithoutPeer`. The case with a truncated image has a storage fault on each node, which is class 2 of the [fault model](../../docs/guarantees.md). `TestBadSectorIsUnreadableDuringResyncOfTruncatedImage` runs `repair --accept-loss` for it, and reads the block.
