@@ -49,4 +49,5 @@ Each deleted script's file in journal/bugs names its rule and its test.
 | K04, L60, L89, L127, L223, O109, S179 | The converter refuses these directories, and the earlier release resolves them. The Go tests cannot hold an old program's disk operations as the scripts of K04 and L223 did, so those two use crashed archives |
 | S12 | Still open. Its script now leaves a write in flight, since an outage causes no long resync any more |
 | K07, L76, L85, L109, O120, S140, S154, S178 | These suspected rows had no script. Their mechanisms are gone. One case of S140 is class 2 |
+| S93 | Its pattern matches the message of the server, since the NBD error code has changed |
 | O31 | Its script upgrades the witness too |
