@@ -15,7 +15,7 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 | The excluded peer's copy of a block that it may have missed needs no report when it is overwritten | Looser |
 | A verify need not cover a block that has no intact copy | Looser |
 | The operator no longer overwrites blocks that stall a resync | Stricter |
-| A checked run's volumes have 504 MiB, not 6 GiB, with the second busy area at 128 MiB. Tests that lose a whole table use 128 MiB and 4 seeds | Smaller: a comparison reads every `bad` block, holes too, which took minutes for each seed |
+| A checked run's volumes have 132 MiB, not 6 GiB, with the second busy area at 128 MiB. Tests that lose a whole table use 128 MiB and 4 seeds | Smaller: a comparison reads every `bad` block, holes too, which took minutes for each seed |
 
 ## Deleted, since the fault can no longer occur
 

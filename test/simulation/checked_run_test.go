@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// wideVolumeSize holds four segments of the checksum table, and many regions, each with one cold block.
-	wideVolumeSize = 504 << 20
-	regionBlocks   = 42 << 20 / block.Size
+	// wideVolumeSize holds two segments of the checksum table, and many regions, each with one cold block.
+	wideVolumeSize = 132 << 20
+	regionBlocks   = 12 << 20 / block.Size
 	// unwrittenBlock is a hole that only faults change.
 	unwrittenBlock = 3*regionBlocks + 2500
 )
@@ -90,6 +90,7 @@ func startDegradedAdoption(s *simulation) *checkedRun {
 // newCheckedRun returns an in-sync pair with an oracle and idle guests, but no volumes.
 func newCheckedRun(s *simulation, namedVolumes []string) *checkedRun {
 	s.poolSize = 8 << 20 // A large pool would dominate the cost of each start.
+	s.volumeSize = wideVolumeSize
 	g := newGuests(s)
 	g.isIdle = true
 	for region := range int64(wideVolumeSize / block.Size / regionBlocks) {
