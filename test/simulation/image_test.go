@@ -104,7 +104,7 @@ func (c *imageScenario) requireCatchUp(id block.NodeID) {
 // listSpacedBlocks returns count indexes from first, which lie far apart.
 func listSpacedBlocks(count, first int64) (indexes []int64) {
 	for index := range count {
-		indexes = append(indexes, first+index*200)
+		indexes = append(indexes, first+index*50)
 	}
 	return indexes
 }

@@ -211,7 +211,7 @@ func TestL09EmptyPeerOfFullSurvivorStaysInconsistent(t *testing.T) {
 		// The resync of this many ranges outlasts the crash.
 		var bulkBlocks []int64
 		for index := range int64(300) {
-			bulkBlocks = append(bulkBlocks, 10_000+index*300)
+			bulkBlocks = append(bulkBlocks, 10_000+index*70)
 		}
 		r.oracle.trackBlocks(bulkBlocks)
 		r.writeAndFlush(bulkBlocks...)

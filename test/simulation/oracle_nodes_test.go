@@ -282,6 +282,9 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 		if state.isStale || o.hasLostMetadataOf(id, b.volume) || len(b.open) > 0 {
 			b.served, b.open = nil, slices.Clone(b.writes) // The oracle does not know which of them id has open.
 		}
+		if state.isTorn {
+			b.allowCause(divergence.Unverified, nodeA, nodeB)
+		}
 		state.isStale, b.copies[id.Peer()].isStale = false, true
 	}
 }

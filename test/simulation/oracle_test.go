@@ -196,7 +196,9 @@ func (o *oracle) update(b *blockState) {
 		b.mayBeBad = true
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 	}
-	if b.mayBeBad && (isOpen || !o.isIntact(nodeA, b) && !o.isIntact(nodeB, b)) {
+	// Only a listed node's metadata can show that the excluded one has missed no write.
+	hasDirtySet := o.hasListedNode(func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) })
+	if b.mayBeBad && (isOpen || !hasDirtySet || !o.isIntact(nodeA, b) && !o.isIntact(nodeB, b)) {
 		b.lostAt = o.g.Now()
 	}
 	if isOpen && !o.hasListedNode(func(id block.NodeID) bool { return o.isIntact(id, b) }) {
