@@ -13,9 +13,12 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 | The witness need not expose a restore of both listed nodes | Looser: class 3 |
 | A read of an open block may fail for 2 s of a node's running time after one of its writes has failed, since its log may be unusable | Looser |
 | The excluded peer's copy of a block that it may have missed needs no report when it is overwritten | Looser |
+| Nor does a restored copy of a block whose write was still open | Looser |
+| A block may stay unreadable although the excluded node's copy is intact, if no listed node has kept its metadata | Looser: class 2 |
 | A verify need not cover a block that has no intact copy | Looser |
 | The operator no longer overwrites blocks that stall a resync | Stricter |
 | A checked run's volumes have 132 MiB, not 6 GiB, with the second busy area at 128 MiB. Tests that lose a whole table use 128 MiB and 4 seeds | Smaller: a comparison reads every `bad` block, holes too, which took minutes for each seed |
+| `listSpacedBlocks` and `TestL09…` space as many blocks 50 and 70 apart, not 200 and 300 | They must fit those volumes |
 
 ## Deleted, since the fault can no longer occur
 

@@ -234,8 +234,8 @@ func (o *oracle) recordDamage(id block.NodeID) (damages []*damage) {
 }
 
 func (o *oracle) addDamage(id block.NodeID, b *blockState) *damage {
-	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), previous: b.copies[id].damage}
-	d.isExcused = o.hasLostMetadataOf(id, b.volume) || len(b.open) > 0 && !o.g.isRunning(id)
+	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), previous: b.copies[id].damage, wasOpen: len(b.open) > 0}
+	d.isExcused = o.hasLostMetadataOf(id, b.volume)
 	b.copies[id].content, b.copies[id].damage, b.damages = d.content, d, append(b.damages, d)
 	b.allowCause(divergence.ChecksumMismatch, id)
 	return d

@@ -282,7 +282,7 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 		if state.isStale || o.hasLostMetadataOf(id, b.volume) || len(b.open) > 0 {
 			b.served, b.open = nil, slices.Clone(b.writes) // The oracle does not know which of them id has open.
 		}
-		if state.isTorn {
+		if state.isTorn || state.isStale { // A stale copy may have an open record that its peer has long replaced.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 		}
 		state.isStale, b.copies[id.Peer()].isStale = false, true

@@ -93,6 +93,8 @@ type damage struct {
 	needsReport bool
 	// isReplacement means that the whole image was replaced while its node was stopped.
 	isReplacement bool
+	// wasOpen means that the block had an open write at the time.
+	wasOpen bool
 	// isExcused means that the node cannot know the difference between content and its earlier copy.
 	isExcused bool
 }

@@ -73,7 +73,7 @@ func (r *checkedRun) replaceStore(id block.NodeID, b backup, replace func()) {
 	replace()
 	r.oracle.noteStoreLoss(id, b)
 	for _, d := range r.oracle.recordDamage(id) {
-		d.isReplacement, d.isExcused = true, !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
+		d.isReplacement, d.isExcused = true, !b.isComplete || d.wasOpen || hadLostMetadata || r.oracle.mayNeedOperator
 	}
 }
 

@@ -56,7 +56,7 @@ type Request struct {
 	Op Op
 	// FUA makes an OpWrite or OpZero durable before it completes.
 	FUA bool
-	// IsBarrier marks an OpFlush that no guest sees, so a write may stay in a log instead of the image.
+	// IsBarrier marks an OpFlush that no guest sees, so a sole node need not tell the witness of it.
 	IsBarrier bool
 	// KeepAllocated forbids an OpZero to deallocate its range.
 	KeepAllocated bool

@@ -186,7 +186,11 @@ func (v *Volume) complete(op *operation, err error) {
 		op.donor.logEnd = max(op.donor.logEnd, op.logEnd)
 		v.completePart(op.donor, err)
 	}
-	v.completePart(op, err)
+	if err == nil && op.isMirroredZeroing() {
+		v.completeZeroing(op)
+	} else {
+		v.completePart(op, err)
+	}
 }
 
 // completePart acknowledges op, unless a write that holds some of its bytes has yet to end.

@@ -30,6 +30,8 @@ type primary struct {
 	// attemptCount numbers the attempts, and startedWriteCount counts those in started that are no flush.
 	attemptCount      uint64
 	startedWriteCount int
+	// zeroedBlockCount counts the blocks of the mirrored zeroings since the latest one that has waited for a flush.
+	zeroedBlockCount int64
 	// diskOperationCount counts the writes and syncs on the local disk, including those of repairs.
 	diskOperationCount int
 	// isRestarting means that the started attempts are void, and wait for their disk operations.
