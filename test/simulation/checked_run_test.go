@@ -172,8 +172,8 @@ func (r *checkedRun) readAllBlocks() (lostBlocks []*blockState) {
 }
 
 // listReports returns the reports that either node has announced or stored.
-func (r *checkedRun) listReports() []divergence.Report {
-	return slices.Concat(r.reports, r.nodes[nodeA].pair.ListDivergences(), r.nodes[nodeB].pair.ListDivergences())
+func (g *guests) listReports() []divergence.Report {
+	return slices.Concat(g.reports, g.nodes[nodeA].pair.ListDivergences(), g.nodes[nodeB].pair.ListDivergences())
 }
 
 // requireCorrectOutcome ends all faults, and checks every block and every report against the oracle.

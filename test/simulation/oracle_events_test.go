@@ -95,7 +95,7 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 		if w.offset <= b.index*block.Size && (b.index+1)*block.Size <= w.offset+w.length && w.startedAt > b.lostAt {
 			b.lostAt, b.mayBeBad = 0, false
 		}
-		if w.isDegraded || w.isFlushed {
+		if w.isDegraded { // FUA closes nothing in sync.
 			b.closeWrites(func(other *write) bool { return other == w || other.getEndTime() < w.startedAt })
 		}
 		o.update(b)

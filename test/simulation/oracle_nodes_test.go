@@ -27,7 +27,7 @@ type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
 	impededAt, powerLostAt              time.Duration
 	metadataReadFailedAt, writeFailedAt time.Duration
-	// runningAt is the latest time at which it was seen not to be paused.
+	// runningAt is the latest time at which it was seen neither paused nor with a hung disk.
 	runningAt time.Duration
 	// hasLostStore means that its data directory was emptied or restored since the pair was last in sync.
 	hasLostStore bool
@@ -103,10 +103,10 @@ func (o *oracle) observeHosts() {
 			n.impededAt = max(n.impededAt, o.g.Now()+faults.ExtraDelay.Max)
 		}
 		switch {
-		case process == nil || !process.IsPaused():
+		case process == nil || !process.IsPaused() && !host.Disk.IsHung():
 			n.runningAt = o.g.Now()
 		case n.writeFailedAt > max(0, n.runningAt-logRetryTime):
-			n.writeFailedAt = o.g.Now() // A paused process does not retry its log.
+			n.writeFailedAt = o.g.Now() // Its retry of the log cannot end.
 		}
 	}
 }
@@ -161,7 +161,8 @@ func (o *oracle) requireCheckedImages() {
 		for _, id := range bothNodes {
 			state := &b.copies[id]
 			isOld := state.isDamaged() && state.damage.isReplacement && b.lostAt == 0 && !o.isValid(b, state.content)
-			require(!isOld || (o.nodes[nodeA].hadDiskError || o.nodes[nodeB].hadDiskError) && isReported(o.g.reports, b),
+			mayAwaitRepair := b.mayBeBad || o.nodes[nodeA].hadDiskError || o.nodes[nodeB].hadDiskError
+			require(!isOld || mayAwaitRepair && isReported(o.g.listReports(), b),
 				"the pair is in sync and checked, but node %s lacks block %d of %s", id, b.index, b.volume)
 		}
 	}
@@ -231,12 +232,12 @@ func (o *oracle) checkListedMetadata() {
 	if !o.hasListedNode(func(id block.NodeID) bool { return !o.nodes[id].hasLostMetadata() && !o.nodes[id].hasLostImage }) {
 		o.mayNeedOperator = true
 	}
+	for _, volume := range append(o.listVolumes(), "") {
+		isProven := o.hasListedNode(func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, volume) && !o.isTruncated(id, volume) })
+		o.unprovenVolumes[volume] = o.unprovenVolumes[volume] || !isProven
+	}
 	if o.hasListedNode(func(id block.NodeID) bool { return !o.nodes[id].hasLostMetadata() }) {
 		return
-	}
-	for _, volume := range append(o.listVolumes(), "") {
-		isProven := o.hasListedNode(func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, volume) })
-		o.unprovenVolumes[volume] = o.unprovenVolumes[volume] || !isProven
 	}
 	for _, n := range o.nodes {
 		// The run directory exposes every restore without a reboot.

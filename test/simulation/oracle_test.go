@@ -162,8 +162,11 @@ func (o *oracle) hasListedNode(predicate func(id block.NodeID) bool) bool {
 
 // hasStorageFault reports whether id has damaged its copy of b or its image, or has lost the metadata that proves it.
 func (o *oracle) hasStorageFault(id block.NodeID, b *blockState) bool {
-	isTruncated := o.nodes[id].hasLostImage && slices.Contains(o.nodes[id].replacedImages, b.volume)
-	return b.copies[id].damage != nil || isTruncated || o.hasLostMetadataOf(id, b.volume)
+	return b.copies[id].damage != nil || o.isTruncated(id, b.volume) || o.hasLostMetadataOf(id, b.volume)
+}
+
+func (o *oracle) isTruncated(id block.NodeID, volume string) bool {
+	return o.nodes[id].hasLostImage && slices.Contains(o.nodes[id].replacedImages, volume)
 }
 
 // isIntact reports whether id holds a whole, current version of b, and its checksum.
