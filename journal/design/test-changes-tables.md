@@ -13,7 +13,8 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 | The witness need not expose a restore of both listed nodes | Looser: class 3 |
 | A read of an open block may fail for 2 s of a node's running time after one of its writes has failed, since its log may be unusable | Looser |
 | The excluded peer's copy of a block that it may have missed needs no report when it is overwritten | Looser |
-| Nor does a restored copy of a block whose write was still open | Looser |
+| Nor does a copy that was restored, or damaged on a stopped node, while its write was open | Looser |
+| A read error of the log at a start in sync counts as the loss of that log, even if it passes | Looser. Beside a second storage fault the pair then needs an operator |
 | A block may stay unreadable although the excluded node's copy is intact, if no listed node has kept its metadata | Looser: class 2 |
 | A verify need not cover a block that has no intact copy | Looser |
 | The operator no longer overwrites blocks that stall a resync | Stricter |

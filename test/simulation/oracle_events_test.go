@@ -235,7 +235,7 @@ func (o *oracle) recordDamage(id block.NodeID) (damages []*damage) {
 
 func (o *oracle) addDamage(id block.NodeID, b *blockState) *damage {
 	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), previous: b.copies[id].damage, wasOpen: len(b.open) > 0}
-	d.isExcused = o.hasLostMetadataOf(id, b.volume)
+	d.isExcused = o.hasLostMetadataOf(id, b.volume) || d.wasOpen && !o.g.isRunning(id)
 	b.copies[id].content, b.copies[id].damage, b.damages = d.content, d, append(b.damages, d)
 	b.allowCause(divergence.ChecksumMismatch, id)
 	return d
