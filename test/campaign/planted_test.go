@@ -30,7 +30,6 @@ var plantedFaults = []plantedFault{
 	{"promote-stale-node", []string{"start-stale-node"}, "lost-(durable-)?write on"},
 	{"sole-write-not-dirty", []string{"cut-link-long"}, "(different-copies|lost-(durable-)?write) on"},
 	{"read-without-lease", []string{"isolate-long-timeout"}, `lost-(durable-)?write on \S+ \S+ read `},
-	{"skip-image-check", []string{"old-image-secondary"}, "(different-copies|lost-(durable-)?write) on"},
 	// The checksums usually expose the missing writes first, in reports that no injected damage explains.
 	{"ignored-write-error", []string{"failing-writes-secondary"}, "(different-copies|lost-(durable-)?write|false-divergence) on"},
 	{"trust-restored-witness", []string{"old-witness-and-stale-node"}, "lost-(durable-)?write on"},

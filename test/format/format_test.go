@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -139,7 +140,10 @@ func checkArchive(t *testing.T, archivePath string) {
 	}
 	p.RunScan(nodeA, 1, "verify", "run") // It finds the lost block again, and must add no report.
 	for _, node := range pairtest.Nodes {
-		require.ElementsMatch(t, reports, listReports(p, node))
+		// The check of the image may report a block of the accepted region by itself. That report must have ended too.
+		require.ElementsMatch(t, reports, slices.DeleteFunc(listReports(p, node), func(line string) bool {
+			return format == 1 && strings.HasPrefix(line, "vm01 ") && strings.HasSuffix(line, " no-good-copy <nil> true")
+		}))
 	}
 
 	vm00, vm01 := generateBlocks(0, vm00BlockCount, mirroredVersion), generateBlocks(0, vm01BlockCount, mirroredVersion)

@@ -303,6 +303,15 @@ func TestReconnectDuringPendingRejoinLeavesNoDefect(t *testing.T) {
 	require.Equal(t, [2]bool{true, true}, plan.IsAuthority)
 }
 
+func TestLeaseExposesRestoredSuperblockOfSoleNode(t *testing.T) {
+	f := newDegradedFixture(t)
+	backup := f.a.stored
+	f.run(2*renewalInterval, f.a)
+	restored := f.start(block.NodeA, backup, VolatileState{})
+	restored.observe()
+	require.Equal(t, Outdated, restored.GetState().Defect)
+}
+
 func TestRunDirectoryExposesRestoreAlthoughBootHasStoredNothing(t *testing.T) {
 	f := newDegradedFixture(t)
 	backup := f.a.stored

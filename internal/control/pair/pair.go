@@ -299,7 +299,7 @@ func (p *Pair) step() {
 func (p *Pair) applyPolicy(now time.Duration) {
 	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
 	policy.PublishesFlushes = policy.IsSoleAuthority && p.machine.GetState().Record.Degraded && !p.options.HasLocalDegradedFlush
-	policy.Serve = policy.Serve && p.log.isStarted && (p.catalog.IsTrusted() || faultpoint.IsActive("serve-with-untrusted-catalog"))
+	policy.Serve = policy.Serve && p.log.isStarted && p.catalog.IsTrusted()
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
