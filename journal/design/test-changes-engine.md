@@ -39,3 +39,9 @@ This covers `mirror`, `control`, `storage/format4`, and the simulator's scripted
 | `attachments`: `TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode` | The backup follows the clean stop |
 
 New are `close_order_test.go`, `restored_resync_test.go`, `readmission_read_test.go` and `publication_test.go`.
+
+## Fault points
+
+`recipient-without-fua` is gone with its rule: every write is durable, and a FUA write that has handed over its last block waits for the witness itself.
+`read-uncompared-block`, `ignore-peer-differences` and `skip-peer-sync` have new tests, since their old ones no longer depend on those rules.
+`TestCloneAndConnectedOriginalNeverServeTogether` pauses at a random step of the writes, which now have more steps.

@@ -137,6 +137,7 @@ func TestCloneAndConnectedOriginalNeverServeTogether(t *testing.T) {
 				clone := c.startOn(c.Hosts[original].Clone())
 				// After a pause, the volumes' loops may see the peer's replies before the control loop runs.
 				if c.startBurst(); isPaused {
+					c.RunFor(time.Duration(c.Random.Int64N(int64(5 * time.Millisecond))))
 					c.pause(original)
 				}
 				isCloneServing := func() bool { return clone.isStarted && clone.pair.GetStatus().Serving }

@@ -121,3 +121,46 @@ func TestRepeatedFailedWritesLeavePreviousContentWithoutReport(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+// The restored table accepts the old content.
+func TestRestoredPrimaryServesNoBlockBeforeItsComparison(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		const writeCount, lastIndex = 100, 99 * bulkStride
+		c.isIdle = true
+		c.createVolume("bulk", writeCount*bulkStride*block.Size)
+		for pass := range 2 {
+			if pass == 1 {
+				c.RunFor(settleTime)
+				c.takeSnapshot(c.primary)
+			}
+			for index := range int64(writeCount) {
+				requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
+			}
+		}
+		c.cutPower(c.primary)
+		c.Hosts[c.primary].Disk.Restore(*c.snapshots[c.primary])
+		c.delayDisk(c.secondary, 50*time.Millisecond)
+		c.start(c.primary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return c.nodes[c.record.Primary].attachments["bulk"] != nil }), "no node serves")
+		requireNoError(c.executeOn(c.record.Primary, "bulk", &block.Request{Op: block.OpRead, Offset: lastIndex * block.Size, Length: block.Size}))
+	})
+}
+
+// Only the excluded node's log names the block.
+func TestResyncUndoesWriteThatOnlyItsTargetHasRecorded(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		c.RunFor(settleTime)
+		c.Network.Cut()
+		a := c.nodes[c.primary].attachments[coldVolume]
+		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
+		c.RunFor(commitTime)
+		c.crash(c.primary)
+		c.awaitSoleServer(c.secondary, recoveryTimeout)
+		c.Network.Heal()
+		c.start(c.primary)
+		c.awaitInSync()
+		c.requireEqualColdBlock()
+		c.requireRecovery()
+	})
+}

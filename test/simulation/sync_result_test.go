@@ -71,3 +71,20 @@ func TestPromotedNodeNeverServesUndoneFlushedWrite(t *testing.T) {
 		c.requireColdReport(divergence.NoGoodCopy)
 	})
 }
+
+// Without the close entry on the secondary, the damage would pass as a torn write.
+func TestFlushClosesRecordOnSecondary(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
+		c.crash(c.secondary)
+		c.cutPower(c.primary)
+		c.Hosts[c.secondary].Disk.SetBlock(coldPath, 0, bytes.Repeat([]byte{0xDA}, block.Size))
+		c.start(c.secondary)
+		c.awaitSoleRole(c.secondary, recoveryTimeout)
+		c.waitUntil(recoveryTimeout, "exported", func() bool { return c.nodes[c.secondary].attachments[coldVolume] != nil })
+		err := c.executeOn(c.secondary, coldVolume, &block.Request{Op: block.OpRead, Length: block.Size})
+		require(err != nil, "the read has succeeded, although no copy holds the flushed write")
+	})
+}

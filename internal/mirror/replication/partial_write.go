@@ -103,7 +103,7 @@ func (v *Volume) takeWaitingTail(op *operation) {
 func canHandOver(donor, recipient *operation) bool {
 	return recipient != nil && donor.request.Op == block.OpWrite && recipient.request.Op == block.OpWrite &&
 		donor.lacksTail && recipient.lacksHead && donor.header.Blocks.Count > 1 && donor.request.Offset+donor.request.Length == recipient.request.Offset &&
-		(recipient.request.FUA || !donor.request.FUA || faultpoint.IsActive("recipient-without-fua")) && donor.abortCount == recipient.abortCount
+		donor.abortCount == recipient.abortCount
 }
 
 func (v *Volume) handOverTail(donor, recipient *operation) {
