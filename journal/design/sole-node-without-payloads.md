@@ -1,5 +1,6 @@
 # A sole node logs no payloads
 
+The one log of [format 5](format-5.md) has since replaced this path, `LogsPayloads` and the replay.
 This supersedes [the payload log](payload-log.md).
 
 ## Problem
