@@ -122,9 +122,10 @@ func TestRepeatedFailedWritesLeavePreviousContentWithoutReport(t *testing.T) {
 	})
 }
 
-// The restored table accepts the old content.
+// The restored table accepts the old content. In most runs the secondary takes over first.
 func TestRestoredPrimaryServesNoBlockBeforeItsComparison(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	forEachSeed(t, 6*scenarioSeedCount, func(s *simulation) {
+		c := startScenario(s)
 		const writeCount, lastIndex = 100, 99 * bulkStride
 		c.isIdle = true
 		c.createVolume("bulk", writeCount*bulkStride*block.Size)
@@ -139,7 +140,7 @@ func TestRestoredPrimaryServesNoBlockBeforeItsComparison(t *testing.T) {
 		}
 		c.cutPower(c.primary)
 		c.Hosts[c.primary].Disk.Restore(*c.snapshots[c.primary])
-		c.delayDisk(c.secondary, 50*time.Millisecond)
+		c.Hosts[c.primary].Disk.Faults = world.DiskFaults{PathSuffix: getImagePath("bulk"), WriteDelay: 50 * time.Millisecond}
 		c.start(c.primary)
 		require(c.RunUntil(recoveryTimeout, func() bool { return c.nodes[c.record.Primary].attachments["bulk"] != nil }), "no node serves")
 		requireNoError(c.executeOn(c.record.Primary, "bulk", &block.Request{Op: block.OpRead, Offset: lastIndex * block.Size, Length: block.Size}))
