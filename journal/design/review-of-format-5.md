@@ -47,6 +47,10 @@ These checks of the data are looser than in 0.4.0. Each follows from an assumpti
 | The history "A promoted node's lost write passes as an interrupted one" | A disk has dropped an acknowledged write whose record is open, and the previous content is served without a report | K11 |
 | `TestDiskWithRecordedIdentityNeedsNoOperatorAfterReboot` | A clone's bytes are overwritten | L56 |
 
+The oracle later gained excuses, each within class 2 or 3: a FUA write closes no record in sync, damage under an open write needs no report if its node was stopped or restored, an unreadable log counts as lost,
+a promoted stale copy may be reported as `unverified`, and an excluded copy proves nothing once the listed node has lost its dirty set.
+The fault points `serve-with-untrusted-catalog`, `stop-overtakes-witness-checkpoint`, `skip-sync-before-exclusion` and `recipient-without-fua`, and the campaign's planted `skip-image-check`, were removed. The review did not check that other tests guard their rules.
+
 Three weaknesses stay. The new outcomes of the block histories were generated by the product, so only the oracle vouches for them. Scenarios without the oracle accept a report of `unverified` if either node has torn the block.
 `requireFirstBlock` accepts the loss whenever a read fails, so it checks the data, but not whether the command was needed.
 
@@ -64,6 +68,7 @@ An assumption needs two histories that leave the same state everywhere, and need
 | K11 | Assumption | Under an open record, damage to every listed copy equals an interrupted write. A flush now closes the record |
 | L55, S100 | Assumption, a case of K08's | If the metadata and the witness are restored without the image, its later writes equal damage on one node, which must be repaired without an operator. Keeping them without a bound made that repair wait. **This loses what 0.4.0 kept,** once the quarantine is full |
 | K15, K12, K16 | Reclassified | Reads fail or the node waits, nothing is overwritten, and a test runs the command and checks the data |
+| L76, L109, S140, S178 | Closed by the design | Their mechanisms are gone. The case of S140 with a storage fault on each node is class 2, and its test runs the command |
 | L194 | Reclassified | No read returns the old bytes, and the peer keeps the data. No sample can find every partial rollback |
 | S123, K17 | Reclassified | They cost time only |
 | L220 | Reclassified | The image is kept, and `volume adopt` serves it |
