@@ -16,3 +16,6 @@ A failing mirror file now fails a flush.
 **A further find.** The new timing made seed 6 of `TestWriteThatOutlivesFailedSyncMatchesItsChecksumAfterCrash` fail, as 6 of 2,000 seeds did before.
 A secondary reported `in-sync` before it had stored its readmission, and after a crash in that moment it waited for its peer. Its status now waits for the superblock:
 `TestSecondaryThatReportsInSyncTakesOverAfterCrash`.
+
+**Back in 0.5.0, as an assumption.** A node in sync writes one log file. If that loses its last batches and the peer is restored, before the witness has a later checkpoint number, the state equals a power loss before the write and damage to one image.
+The old version is then served. The flushed bytes are reported, and kept in the quarantine. That is class 3 of the [fault model](../../docs/guarantees.md). `TestFlushedWriteIsKeptAfterRollbackOfBothLogs` replaces the test above, and requires only that trace.
