@@ -45,7 +45,6 @@ linters:
             # Exceptions. Remove each with its last import, and add none.
             - twindisk/internal/control/admin
             - twindisk/internal/control/membership
-            - twindisk/internal/mirror/divergence
         mirror:
           files: ["**/internal/mirror/**", "!$test"]
           list-mode: lax
