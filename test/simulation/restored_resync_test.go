@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,5 +164,29 @@ func TestResyncUndoesWriteThatOnlyItsTargetHasRecorded(t *testing.T) {
 		c.awaitInSync()
 		c.requireEqualColdBlock()
 		c.requireRecovery()
+	})
+}
+
+// The target keeps its superblock, and has confirmed no copy, so only the connection's position exposes its log.
+func TestLogFromBeforeLatestConnectionIsNoticed(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeWithoutSecondary()
+		target := c.Hosts[c.secondary].Disk
+		backup := target.TakeSnapshot()
+		target.Faults = world.DiskFaults{PathSuffix: coldPath, WriteDelay: time.Minute}
+		c.start(c.secondary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return c.getStatus(c.primary).Resync.Running }), "no resync")
+		c.RunFor(100 * time.Millisecond)
+		c.cutPower(c.secondary)
+		for _, path := range backup.ListPaths() {
+			if !strings.HasPrefix(path, superblockPath) {
+				target.RestoreFile(backup, path)
+			}
+		}
+		target.Faults = world.DiskFaults{}
+		c.start(c.secondary)
+		c.awaitInSync()
+		resyncBytes := c.getStatus(c.primary).Resync.TotalBytes
+		require(resyncBytes >= coldBlockCount*block.Size, "the resync covered only %d bytes", resyncBytes)
 	})
 }
