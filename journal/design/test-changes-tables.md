@@ -16,6 +16,9 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 | Nor does a copy that was restored, or damaged on a stopped node, while its write was open | Looser |
 | A read error of the log at a start in sync counts as the loss of that log, even if it passes | Looser. Beside a second storage fault the pair then needs an operator |
 | A block may stay unreadable although the excluded node's copy is intact, if no listed node has kept its metadata | Looser: class 2 |
+| A FUA write in sync stays open until a flush, as designed. The first version of this oracle closed it | Looser |
+| A restored block that a sole node has reported may await its repair after the images are checked | Looser |
+| After a forced promotion, a block that the promoted node may have missed may be reported as `unverified` | Looser |
 | A verify need not cover a block that has no intact copy | Looser |
 | The operator no longer overwrites blocks that stall a resync | Stricter |
 | A checked run's volumes have 132 MiB, not 6 GiB, with the second busy area at 128 MiB. Tests that lose a whole table use 128 MiB and 4 seeds | Smaller: a comparison reads every `bad` block, holes too, which took minutes for each seed |
@@ -51,7 +54,7 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 
 ## Block histories
 
-36 histories have another outcome, and some another title. The outcomes were generated by the product, and the oracle accepts each.
+36 histories have another outcome, and some another title. The outcomes were generated by the product, and the oracle accepts each. Later fixes changed two again: one has a report fewer, and one keeps a damaged copy.
 
 | Kind | Count | Direction |
 |---|---|---|
@@ -61,3 +64,8 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 | Reads succeed where they failed | 5 | More available |
 | Both copies are damaged under an open record. The other node's copy is served as `unverified` | 1 | The same |
 | A sole node's copy is damaged under an open record, and passes as a tear, although the excluded peer has the write | 1 | Worse: an excluded node is never a source. It is reported as `unverified` |
+
+## Running the tests in parallel failed
+
+The package takes 1,600 s of CPU time, and 620 s on 16 busy cores, since its tests run one after another. With `t.Parallel` and one limit for all runs, it had not ended after 300 s,
+and many seeds failed the limit for a turn's CPU time. The likely cause is the collector: pooled objects keep earlier runs alive unless every run pauses for two collections. Separate processes do not have that problem.

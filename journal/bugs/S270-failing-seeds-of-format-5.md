@@ -1,0 +1,22 @@
+# S270: failing seeds of the random simulation
+
+**Found by** `TestRandomFaults` on a0f6aecc. **State:** open. No seed returns wrong data or loses a write.
+
+Of 7,925 fresh seeds 6 fail, and of 4,350 with `-min-storage-faults 3` (marked *) 4 do. A seed's meaning changes with the code.
+
+| Seeds | What happens | Cause |
+|---|---|---|
+| 24888, 28063 | Both nodes lose power up to 4 s after a readmission, and the witness is restored or emptied. The pair waits for `confirm-witness` or `promote --force`, because one node "has new or restored metadata" | Suspected: that node's stored dirty set is not empty yet, which counts as writes that its record does not explain. 5200 does the same |
+| 24491, 40288*, 42858*, 44500* | A resync overwrites the target's damaged copy without keeping it in the quarantine | Suspected: the source had a read error or a replaced image meanwhile, after which the block is dirty although no guest wrote it |
+| 43987* | The same for a block that a misdirected write has damaged 3 ms earlier | Not diagnosed |
+| 21327 | A restored node's old copy of one block is replaced without a report. The restore itself is logged | Not diagnosed. The block had an open write in an outage 1.5 s earlier |
+| 24626, 28124 | A sole node whose log writes fail also fails the read of an intact block | The block has an open record, which it cannot close. In 24626 that is from before a takeover, and a later flush has succeeded without closing it |
+
+In 10793*, from an earlier run, the simulated operator promotes a node without running the `volume accept-image` that it asks for.
+
+## Outcomes that the oracle accepts, and that could be better
+
+- **A read error of the log at a start counts as its loss,** even if it passes, unless the node is listed alone. That costs a full comparison. Beside a storage fault of the peer or the witness, it costs a forced promotion, and the blocks with a lost checksum. It caused 4 of 17 failures in 7,025 seeds.
+- **A rolled-back node is readmitted although its source cannot read its checksums.** If the source then fails, those blocks stay unreadable until `repair --accept-loss`, although both copies are intact. `TestReadFailsWithUnreadableChecksumsBesideRestoredPeer` has that history.
+- **FUA closes no record in sync.** If the node crashes within 10 ms, and both nodes then have a storage fault of the block, an older content is served as `unverified`.
+- **A scan reads every `bad` block, holes too,** so a sparse volume that has lost its checksums is read in full.
