@@ -42,7 +42,7 @@ func (p *Pair) listExports() (exports []export.Volume) {
 		if v.isAvailable() {
 			v.SetGuestSize(v.entry.ReadySize)
 			exports = append(exports, export.Volume{
-				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize,
+				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Store: v.Volume, Size: v.entry.ReadySize,
 				Limits: v.entry.Limits, IsImporting: v.entry.IsImporting, Serial: p.catalog.GetSerial(v.entry),
 			})
 		}

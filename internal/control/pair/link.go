@@ -20,20 +20,39 @@ const backgroundLinkParallelism = 2
 type loops struct {
 	// linkExecutors has one element for each connection of a link.
 	linkExecutors []eventloop.Executor
-	// volumeSchedulers holds every loop that a volume has used, and freeSchedulers those that no volume uses now.
+	// volumeSchedulers holds every loop that a volume has used, and freeSchedulers those that nothing uses now.
 	volumeSchedulers, freeSchedulers []*task.Scheduler
+	// volumeLoops holds the others, by volume ID.
+	volumeLoops map[uint64]*volumeLoop
 }
 
-// takeScheduler returns a loop for one volume. Each volume has its own, so that none waits for another's disk.
-func (p *Pair) takeScheduler() *task.Scheduler {
-	if len(p.freeSchedulers) == 0 {
-		created := task.NewScheduler(p.options.NewExecutor())
-		p.volumeSchedulers = append(p.volumeSchedulers, created)
-		return created
+type volumeLoop struct {
+	scheduler *task.Scheduler
+	userCount int
+}
+
+// AcquireVolumeLoop returns the loop of the volume with id, until ReleaseVolumeLoop. It is the same in both roles,
+// and whether or not the volume is open. Each volume has its own, so that none waits for another's disk.
+func (p *Pair) AcquireVolumeLoop(id uint64) *task.Scheduler {
+	if p.volumeLoops[id] == nil {
+		if len(p.freeSchedulers) == 0 {
+			created := task.NewScheduler(p.options.NewExecutor())
+			p.volumeSchedulers, p.freeSchedulers = append(p.volumeSchedulers, created), []*task.Scheduler{created}
+		}
+		p.volumeLoops[id], p.freeSchedulers = &volumeLoop{scheduler: p.freeSchedulers[0]}, p.freeSchedulers[1:]
 	}
-	reused := p.freeSchedulers[0]
-	p.freeSchedulers = p.freeSchedulers[1:]
-	return reused
+	p.volumeLoops[id].userCount++
+	return p.volumeLoops[id].scheduler
+}
+
+// ReleaseVolumeLoop ends one AcquireVolumeLoop.
+func (p *Pair) ReleaseVolumeLoop(id uint64) {
+	loop := p.volumeLoops[id]
+	loop.userCount--
+	if loop.userCount == 0 {
+		delete(p.volumeLoops, id)
+		p.freeSchedulers = append(p.freeSchedulers, loop.scheduler)
+	}
 }
 
 // getLink returns the link of s, which may have no connection yet.

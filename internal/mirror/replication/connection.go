@@ -104,6 +104,9 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 	}
 	if err == nil {
 		v.Replica.NotePeerPosition(join.Peer.Position)
+		if join.takesPeerAttachment() {
+			v.Replica.SetAttachment(join.GetSeriesStart(), join.Peer.Attachment.Value)
+		}
 		err = v.Replica.Advance(t, join.GetSeriesStart())
 	}
 	return v.handleDiskError(err)
@@ -183,7 +186,8 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 		return errLinkLost
 	}
 	compared, position := v.comparison.compared.Clone(), v.reservePosition()
-	if _, err := c.run(t, wire.Header{Type: wire.Advance, Position: position}, nil, nil); err != nil {
+	attachment := v.Replica.GetAttachment() // A sole node may have changed it since its summary.
+	if _, err := c.run(t, wire.Header{Type: wire.Advance, Position: position}, nil, attachment[:]); err != nil {
 		return err
 	}
 	if c.isDetached() {

@@ -45,6 +45,8 @@ func (r *Replica) applyEntry(e *entry, offset wal.Offset) {
 		r.state.Dirty.Add(e.blocks)
 	case kindFinish:
 		r.state.Stage = volumestate.Finished
+	case kindAttachment:
+		r.state.Attachment = volumestate.Attachment{Value: *e.attachment, Position: uint64(e.position)}
 	case kindAdvance:
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
@@ -14,8 +15,9 @@ import (
 type Summary struct {
 	Condition volumestate.Condition `json:"condition"`
 	// Position is the replica's highest one, and PeerPosition the highest that its peer has held durably.
-	Position     Position `json:"position"`
-	PeerPosition Position `json:"peer_position"`
+	Position     Position               `json:"position"`
+	PeerPosition Position               `json:"peer_position"`
+	Attachment   volumestate.Attachment `json:"attachment,omitzero"`
 	// Open holds the open records, in the order of their positions.
 	Open []Record `json:"open"`
 	// Dirty is too large for JSON.
@@ -44,6 +46,7 @@ func (r *Replica) GetSummary(t *task.Task) (Summary, error) {
 		}
 	}
 	summary := Summary{Condition: r.state.Condition, Position: r.position, PeerPosition: r.GetPeerPosition(), Dirty: *r.state.Dirty.Clone()}
+	summary.Attachment = r.state.Attachment
 	for _, found := range r.open.records {
 		summary.Open = append(summary.Open, found.Record)
 	}
@@ -93,6 +96,14 @@ func (r *Replica) GetPeerPosition() Position { return Position(r.peerPosition.Lo
 func (r *Replica) Advance(t *task.Task, position Position) error {
 	r.commitEntry(entry{kind: kindAdvance, position: position})
 	return r.syncLog(t)
+}
+
+// GetAttachment returns the latest argument of SetAttachment.
+func (r *Replica) GetAttachment() block.AttachmentValue { return r.state.Attachment.Value }
+
+// SetAttachment is durable after the next Sync or Advance. Later writes use positions above position.
+func (r *Replica) SetAttachment(position Position, value block.AttachmentValue) {
+	r.commitEntry(entry{kind: kindAttachment, position: position, attachment: &value})
 }
 
 // MarkDirty durably makes blocks dirty.

@@ -181,7 +181,10 @@ func TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode(t *testing.T) {
 	runHistory(t, nodeA, func(s *simulation, p *process) {
 		s.stopVM(p.vm)
 		uri := s.writeThroughURI(nodeA)
+		s.stopDaemon(nodeA) // Reads would fail on the backup of a running node.
 		backup := s.Hosts[nodeA].Disk.TakeSnapshot()
+		s.startNode(nodeA)
+		s.waitUntil("in sync", s.isInSync)
 		s.stopDaemon(nodeA)
 		s.waitUntil("failed over", func() bool { return s.isServing(nodeB) })
 		requireNoError(s.runTool(s.volumes[0], block.OpWrite))
