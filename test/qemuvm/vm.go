@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"twindisk/internal/serve/vmstate"
 
 	"github.com/stretchr/testify/require"
 )
@@ -44,6 +45,8 @@ type Options struct {
 	AllowReboot bool
 	// IsMigratable must be set for a guest that is saved.
 	IsMigratable bool
+	// VMStatePath, if not empty, is the node's socket for the dbus-vmstate object.
+	VMStatePath string
 	// SavePath, if not empty, resumes the guest that StartSave has saved there with the same options.
 	SavePath string
 }
@@ -71,6 +74,9 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 		"-chardev", "socket,id=disk," + getReconnectOption(t, executable) + ",path=" + escapeOption(options.Socket),
 		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d,queue-size=%d",
 			cmp.Or(options.QueueCount, 2), cmp.Or(options.QueueSize, 128)),
+	}
+	if options.VMStatePath != "" {
+		arguments = append(arguments, "-object", vmstate.FormatObject(options.VMStatePath))
 	}
 	if options.SavePath != "" {
 		arguments = append(arguments, "-incoming", "exec:cat '"+options.SavePath+"'")

@@ -77,6 +77,11 @@ type Options struct {
 	OnSlowStart func()
 	// OnResyncChange, unless it is nil, is told when the primary starts and ends a resync. It must not block.
 	OnResyncChange func(isRunning bool)
+	// OnPeerContact, unless it is nil, follows each control message and progress notice of the peer. It must not block.
+	OnPeerContact func()
+	// BeginContentChange, unless it is nil, precedes an accepted loss in the volume with name, or in all if that is
+	// empty. Unless it fails, end follows the change.
+	BeginContentChange func(t *task.Task, name string) (end func(), err error)
 	// Host may be nil.
 	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.

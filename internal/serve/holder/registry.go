@@ -28,6 +28,7 @@ var (
 	ErrSecondary  = errors.New("the secondary serves only migration destinations and URIs of `volume attach`")
 	ErrUnknownURI = errors.New("the URI's attachment has ended: restart the client with one from `volume attach`")
 	ErrNoRoom     = errors.New("this node has too many clients")
+	errDemoted    = errors.New("this node is no longer the primary")
 	errExited     = errors.New("the client has exited")
 )
 
@@ -237,6 +238,15 @@ func (r *Registry) removeGrant(c *client, removed *grant) {
 	r.storeRecord()
 }
 
+// FenceClients ends every attachment of this node, for clients that may not follow a role change.
+func (r *Registry) FenceClients() {
+	for _, c := range slices.Clone(r.clients) {
+		for _, g := range c.listGrants(held, standby, loaded, saved) {
+			r.loseGrant(c, g, errDemoted)
+		}
+	}
+}
+
 // CreateURI returns a token with which any client of this node may write to the volume, until a VM, a later URI or
 // a tool of the other node replaces it, or this node reboots.
 func (r *Registry) CreateURI(t *task.Task, volumeID uint64) (block.Token, error) {
@@ -271,7 +281,7 @@ func (r *Registry) AdmitSnapshotReader(identity Identity, exportName, snapshotID
 	case presentedID != "":
 		return fmt.Errorf("the ID %.40q names an earlier snapshot called %s", presentedID, exportName)
 	case !identity.hasProcess() && !faultpoint.IsActive("unidentified-client-reads-any-snapshot"):
-		return fmt.Errorf("a client behind a proxy must open the snapshot %s by its ID %s", exportName, snapshotID)
+		return fmt.Errorf("a client behind a proxy must open this snapshot as %s~%s", exportName, snapshotID)
 	}
 	c, err := r.admitClient(identity)
 	switch {

@@ -30,8 +30,14 @@ func (s *Session) IsWritable() bool {
 	return state != refused && state != lost
 }
 
-// GetSavedSize returns the capacity in bytes that the guest knew at its latest save, or 0.
-func (s *Session) GetSavedSize() int64 { return s.grant.Size }
+// TakeSavedSize returns the capacity in bytes that the guest knew at its latest save, once after its claim, or else 0.
+func (s *Session) TakeSavedSize() (size int64) {
+	if s.grant.State == held && s.grant.Size != 0 {
+		size, s.grant.Size = s.grant.Size, 0
+		s.registry.storeRecord()
+	}
+	return size
+}
 
 // Close follows the connection's last request. hasDetached means that the client has ended the connection by request,
 // and so does not reconnect. Otherwise its attachment lasts until its process exits.

@@ -40,6 +40,9 @@ func (c *connection) getConfig(m *message) error {
 	if err := c.session.AttachNew(); err != nil {
 		return err
 	}
+	if err := c.acquireGrant(); err != nil {
+		return err
+	}
 	m.setReply(header, space[header.Offset:][:header.Size])
 	return nil
 }

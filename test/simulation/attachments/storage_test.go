@@ -7,7 +7,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
-	"twindisk/internal/control/clienthistory"
 	"twindisk/internal/control/export"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/serve/forward"
@@ -45,7 +44,6 @@ type exporter struct {
 func (e *exporter) RemoveExport(string) error              { return nil }
 func (e *exporter) StopGuests() error                      { return nil }
 func (e *exporter) StartGuests()                           {}
-func (e *exporter) GetClientHistory() *clienthistory.Store { return nil }
 
 func (e *exporter) ReportDivergences(reports []divergence.Report) {
 	e.node.sim.Tracef("%s: divergences %+v", e.node.id, reports)

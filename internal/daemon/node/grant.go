@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
+	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/holder"
+	"twindisk/internal/serve/vhostuser"
+)
+
+// identifyVhostClient counts only a hypervisor as a VM. Another program may stand for several in turn.
+func identifyVhostClient(client attachment.Client) holder.Identity {
+	if !client.IsHypervisor {
+		return holder.Identity{Kind: holder.PlainTool}
+	}
+	return holder.Identity{
+		Kind: holder.VM, Process: holder.Process(client.Process), VMName: client.VMName, IsIncoming: client.IsIncoming,
+	}
+}
+
+func identifyNBDClient(client attachment.Client) holder.Identity {
+	switch {
+	case client.NeedsURI:
+		return holder.Identity{Kind: holder.Unidentified}
+	case client.Reconnects && !client.IsHypervisor:
+		return holder.Identity{Kind: holder.ReconnectingTool, Process: holder.Process(client.Process)}
+	default:
+		return identifyVhostClient(client)
+	}
+}
+
+// grant is one connection's holder.Session, for a front end's goroutine. It implements vhostuser.Grant.
+type grant struct {
+	tokens   *tokens
+	identity holder.Identity
+	session  *holder.Session
+	device   block.Device
+}
+
+// acquireGrant uses uri unless that is zero.
+func (s *volumeServer) acquireGrant(ctx context.Context, identity holder.Identity, uri block.Token) (*grant, error) {
+	g, done := &grant{tokens: s.tokens, identity: identity}, make(chan error, 1)
+	go func() {
+		done <- s.tokens.run(context.Background(), func(t *task.Task) (err error) {
+			if uri.IsZero() {
+				g.session, err = s.tokens.registry.Attach(t, identity, s.id)
+			} else {
+				g.session, err = s.tokens.registry.AttachURI(s.id, uri)
+			}
+			if err == nil {
+				g.device = g.session.NewDevice(s.loop, s.device)
+			}
+			return err
+		})
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+		return g, nil
+	case <-ctx.Done():
+		go func() {
+			if <-done == nil {
+				g.Close(false)
+			}
+		}()
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (s *volumeServer) acquireVhostGrant(ctx context.Context, client attachment.Client) (vhostuser.Grant, error) {
+	g, err := s.acquireGrant(ctx, identifyVhostClient(client), block.Token{})
+	if err != nil {
+		return nil, err
+	}
+	if !g.session.IsWritable() {
+		g.Close(true)
+		return nil, block.ErrFenced
+	}
+	return g, nil
+}
+
+func (g *grant) GetDevice() block.Device { return g.device }
+
+func (g *grant) Claim(ctx context.Context) (int64, error) {
+	if g.identity.Kind != holder.VM {
+		return 0, nil
+	}
+	return runForResult(ctx, g.tokens.pair, func(t *task.Task) (int64, error) {
+		err := g.tokens.registry.Claim(t, g.identity.Process)
+		return g.session.TakeSavedSize(), err
+	})
+}
+
+func (g *grant) Close(hasDetached bool) {
+	g.tokens.call(func(*task.Task) { g.session.Close(hasDetached) })
+}
+
+func (s *service) AttachVolume(ctx context.Context, name string) (string, error) {
+	server, err := s.frontend.findServer(name, false)
+	if err != nil {
+		return "", err
+	}
+	uri, err := runForResult(ctx, s.pair, func(t *task.Task) (block.Token, error) {
+		return s.frontend.tokens.registry.CreateURI(t, server.id)
+	})
+	return fmt.Sprintf("%s%s%x", name, attachment.TokenSeparator, uri[:]), err
+}
