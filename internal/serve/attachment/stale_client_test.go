@@ -36,15 +36,6 @@ func TestVhostClientThatHasLostItsVolumeIsNoNewVM(t *testing.T) {
 	}
 }
 
-// runVM starts a VM at start, writes writeCount times, and saves it at stop.
-func (f *fixture) runVM(start []uint16, writeCount uint64, stop ...uint16) {
-	session, err := f.startVM(start...)
-	require.NoError(f.t, err)
-	f.GetWriteCount().Add(writeCount)
-	session.RecordStop(stop, 0, 4096)
-	session.Close(true)
-}
-
 func TestRecordIsLoadedOnceItCanBeMapped(t *testing.T) {
 	for _, hasOtherClient := range []bool{false, true} {
 		f := newFixture(t)
