@@ -94,9 +94,12 @@ func TestSoleNodeThatLostCatalogAndVolumeMetadataServesOnlyWhenForced(t *testing
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		c.crash(c.primary)
-		for _, suffix := range []string{catalogPath, ".checkpoint"} {
-			c.editFirstBlock(c.primary, suffix, damageEnvelope)
-			c.editFirstBlock(c.primary, suffix+metadata.MirrorSuffix, damageEnvelope)
+		c.editFirstBlock(c.primary, catalogPath, damageEnvelope)
+		c.editFirstBlock(c.primary, catalogPath+metadata.MirrorSuffix, damageEnvelope)
+		for _, path := range c.Hosts[c.primary].Disk.ListPaths() {
+			if strings.Contains(path, ".checkpoint") {
+				c.Hosts[c.primary].Disk.ZeroFile(path)
+			}
 		}
 		c.start(c.primary)
 		c.start(c.secondary)

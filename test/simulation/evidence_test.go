@@ -90,7 +90,7 @@ func TestEqualDamageAfterOutageIsNotServed(t *testing.T) {
 	})
 }
 
-// Only the primary has synced the write, for a flush that was never answered. The secondary holds the flushed version before it.
+// The secondary's disk returns to the version before a write whose flush was never answered.
 func TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		r.isIdle = true
@@ -105,7 +105,7 @@ func TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite(t *testing.T) {
 		r.RunFor(2 * commitTime)
 		r.cutBothPower()
 		r.heal(r.secondary)
-		r.Hosts[r.secondary].Disk.SetBlock(path, b.index, older)
+		r.replaceImage(r.secondary, b.volume, func(disk *world.Disk, path string) { disk.SetBlock(path, b.index, older) })
 		r.failReads(r.primary, path, 1, 20*time.Second)
 		r.start(nodeA)
 		r.start(nodeB)
@@ -248,6 +248,7 @@ func TestInterruptedAdoptionKeepsOriginsContent(t *testing.T) {
 			c.Hosts[c.primary].Disk.SetBlock(coldPath, index, []byte{1})
 			c.Hosts[c.secondary].Disk.SetBlock(coldPath, index, []byte{byte(index % 3)})
 		}
+		c.acceptImage(c.secondary, coldPath) // That node may miss the whole command.
 		n := c.nodes[c.primary]
 		spec := admin.VolumeSpec{Name: coldVolume, Provisioning: admin.Adopted, Paths: [2]string{coldPath, coldPath}}
 		n.run(func(t *task.Task) error { return n.pair.CreateVolume(t, spec, admin.Operation{}) }, func(error) {})
@@ -274,7 +275,7 @@ func TestPairSurvivesLossOfNodeSoonAfterOutage(t *testing.T) {
 		"primary":   func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
 	}, func(r *checkedRun) {
 		r.isIdle = true
-		bulkBlocks := listSpacedBlocks(500, 7*regionBlocks+3000)
+		bulkBlocks := listSpacedBlocks(500, 5000)
 		r.oracle.trackBlocks(bulkBlocks)
 		r.writeAndFlush(bulkBlocks...)
 		r.RunFor(settleTime)

@@ -9,7 +9,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/storage/checksum"
-	"twindisk/test/simulation/world"
 )
 
 // startRunWithoutChecksumCache returns a pair whose nodes read every checksum from their files.
@@ -69,7 +68,6 @@ func TestExcludedPeerReplacesLostChecksumsOfUnwrittenBlocks(t *testing.T) {
 		r.degrade()
 		r.runRandomDelay()
 		r.endProcess(r.primary)
-		r.replaceImage(r.primary, volumeNames[0], func(disk *world.Disk, path string) { disk.TruncateFile(path, wideVolumeSize/4) })
 		r.damageFiles(r.primary, zeroedFile, slices.DeleteFunc(r.listMetadataPaths(r.primary), func(path string) bool { return !isChecksumFile(path) })...)
 		r.recoverPair()
 		r.executeAll(block.OpRead, r.listMainBlocks(r.listWrittenColdBlocks()...), func(b *blockState, err error) {

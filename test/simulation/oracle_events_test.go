@@ -14,8 +14,12 @@ import (
 
 // This file follows the guests' requests, the disks' operations and the damage to images.
 
-// closeInterval is how long a node in sync may wait before it appends a close entry.
-const closeInterval = 10 * time.Millisecond
+const (
+	// closeInterval is how long a node in sync may wait before it appends a close entry.
+	closeInterval = 10 * time.Millisecond
+	// logRetryTime exceeds the time for which a log stays unusable after a failed write.
+	logRetryTime = 2 * time.Second
+)
 
 var (
 	// diskTime bounds a few consecutive operations of a healthy disk.
@@ -193,7 +197,9 @@ func (o *oracle) noteBlockWrite(id block.NodeID, b *blockState, op *store.Op) {
 	o.requireSafeOverwrite(id, b, content)
 	state, current := &b.copies[id], o.getCopy(id, b)
 	if state.isDamaged() && !bytes.Equal(current, state.content) {
-		state.damage.needsReport = state.damage.needsReport || !state.damage.isExcused && !o.isExplainedByWrite(id, b)
+		// A source that has lost metadata or an image itself no longer knows which writes an old disk has missed.
+		isUnknown := state.damage.isExcused || state.damage.isReplacement && o.nodes[id.Peer()].mayHaveShortImage
+		state.damage.needsReport = state.damage.needsReport || !isUnknown && !o.isExplainedByWrite(id, b)
 	}
 	if op.Err == nil && !bytes.Equal(current, content) {
 		o.addDamage(id, b) // The disk has dropped or misdirected the write.

@@ -106,6 +106,9 @@ func (o *oracle) trackBlocks(indexes []int64) {
 
 func (o *oracle) trackVolumeBlocks(volume string, indexes []int64) {
 	for _, index := range indexes {
+		if slices.ContainsFunc(o.blocks[volume], func(b *blockState) bool { return b.index == index }) {
+			continue
+		}
 		b := &blockState{volume: volume, index: index}
 		for _, id := range bothNodes {
 			b.copies[id] = copyState{content: zeroContent, causes: map[divergence.Cause]bool{}}
@@ -155,9 +158,10 @@ func (o *oracle) hasListedNode(predicate func(id block.NodeID) bool) bool {
 	return slices.ContainsFunc(bothNodes, func(id block.NodeID) bool { return !o.g.isExcluded(id) && predicate(id) })
 }
 
-// hasStorageFault reports whether id has damaged its copy of b, or has lost the metadata that proves it.
+// hasStorageFault reports whether id has damaged its copy of b or its image, or has lost the metadata that proves it.
 func (o *oracle) hasStorageFault(id block.NodeID, b *blockState) bool {
-	return b.copies[id].damage != nil || o.hasLostMetadataOf(id, b.volume)
+	isTruncated := o.nodes[id].hasLostImage && slices.Contains(o.nodes[id].replacedImages, b.volume)
+	return b.copies[id].damage != nil || isTruncated || o.hasLostMetadataOf(id, b.volume)
 }
 
 // isIntact reports whether id holds a whole, current version of b, and its checksum.
@@ -212,15 +216,21 @@ func (o *oracle) allowTear(b *blockState) {
 	}
 }
 
-func (o *oracle) hasLostBlock() bool {
-	return slices.ContainsFunc(o.allBlocks, func(b *blockState) bool { return b.lostAt != 0 })
+func (o *oracle) countLostBlocks() (count int64) {
+	for _, b := range o.allBlocks {
+		if b.lostAt != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // mayFailRead is rule 2, for a read of b on id that started at startedAt. Unless b is lost, the node's own copy must
-// have been unusable, and the peer's too or out of reach.
+// have been unusable, and the peer's too or out of reach. A node that cannot write cannot close an open record.
 func (o *oracle) mayFailRead(id block.NodeID, b *blockState, startedAt time.Duration) bool {
 	isUsable := func(id block.NodeID) bool {
-		return o.isIntact(id, b) && !o.hasFailedRead(id, b, startedAt) && b.copies[id].repairedAt < startedAt
+		mayLackClose := len(b.open) > 0 && o.nodes[id].writeFailedAt > max(0, startedAt-logRetryTime)
+		return o.isIntact(id, b) && !o.hasFailedRead(id, b, startedAt) && b.copies[id].repairedAt < startedAt && !mayLackClose
 	}
 	peer := id.Peer()
 	isPeerReachable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt)

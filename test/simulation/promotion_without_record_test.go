@@ -32,11 +32,13 @@ func (c *scenario) requireRefusalWithoutRecord(failWitness func()) {
 func (c *scenario) requireRecoveryByPromotion() {
 	requireNoError(c.runCommand(c.secondary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 	c.startRejoin()
-	c.requireRecovery(divergence.ForcedPromotion, divergence.Unverified)
+	c.awaitInSync()
+	c.releaseLostBlocks() // The checksums belonged to the lost superblock.
+	c.requireRecovery(divergence.ForcedPromotion, divergence.NoGoodCopy, divergence.AcceptedLoss)
 }
 
 func TestPromotionWithoutRecordWaitsForWitness(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	runSmallScenario(t, func(c *scenario) {
 		c.requireRefusalWithoutRecord(c.stopWitness)
 		c.Witness.SetDown(false)
 		c.requireRecoveryByPromotion()
@@ -45,7 +47,7 @@ func TestPromotionWithoutRecordWaitsForWitness(t *testing.T) {
 
 // Two nodes without a record create a new one.
 func TestPromotionWithoutRecordWaitsForEmptyPeer(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	runSmallScenario(t, func(c *scenario) {
 		c.requireRefusalWithoutRecord(c.Witness.Wipe)
 		c.Hosts[c.primary].Disk.Wipe()
 		c.start(c.primary)

@@ -192,7 +192,10 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, condition
 	var isCreated bool
 	v, err := c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
 		isCreated = !image.exists
-		err := v.CreateReplica(t, entry.Size, condition, condition == volumestate.Current && entry.Provisioning == admin.Sparse)
+		err := v.CreateReplica(t, entry.Size, Creation{
+			Condition: condition, ErasesImage: condition == volumestate.Current && entry.Provisioning == admin.Sparse,
+			HasForeignContent: entry.ReadySize > 0 && check.isAccepted, // The operator may have accepted the node's own image.
+		})
 		if err == nil && condition == volumestate.NeverCopied && imageSize == 0 && entry.Provisioning == admin.Thick {
 			err = v.AllocateImage(t)
 		}

@@ -268,9 +268,9 @@ type fakeVolume struct {
 	isIncomplete bool
 }
 
-func (v *fakeVolume) CreateReplica(t *task.Task, size int64, condition volumestate.Condition, erase bool) error {
-	v.isOutdated = condition != volumestate.Current
-	if err := v.ResizeReplica(t, size, erase); err != nil {
+func (v *fakeVolume) CreateReplica(t *task.Task, size int64, creation Creation) error {
+	v.isOutdated = creation.Condition != volumestate.Current
+	if err := v.ResizeReplica(t, size, creation.ErasesImage); err != nil {
 		return err
 	}
 	return t.Offload(func() error { return v.node.catalog.Files.WriteFile(getStatePath(v.entry.ID), nil) })

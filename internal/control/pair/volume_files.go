@@ -68,12 +68,14 @@ func (v *volume) getLayout(size int64) replica.Layout {
 	return layout
 }
 
-func (v *volume) CreateReplica(t *task.Task, size int64, condition volumestate.Condition, erase bool) error {
+func (v *volume) CreateReplica(t *task.Task, size int64, creation catalog.Creation) error {
 	if v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
 	}
 	layout := v.getLayout(size)
-	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Create(t, layout, condition, erase) }); err != nil {
+	layout.HasForeignContent = creation.HasForeignContent
+	err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Create(t, layout, creation.Condition, creation.ErasesImage) })
+	if err != nil {
 		return err
 	}
 	return v.pair.watchImage(t, v, true)

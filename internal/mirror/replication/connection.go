@@ -32,7 +32,10 @@ type Join struct {
 	// IsListed and IsPeerListed mean that the witness lists that node, and that it knows of no write that its store lacks.
 	IsListed, IsPeerListed bool
 	// IsUnused means that no guest has used the volume, so no replica lacks a write.
-	IsUnused bool
+	IsUnused         bool
+	followsPromotion bool
+	// discardedPosition is the PeerPosition that AfterPromotion has removed.
+	discardedPosition replica.Position
 }
 
 // getRole returns what the replica of own counts for.
@@ -53,7 +56,7 @@ func (j Join) getRoles() [2]recovery.PeerRole {
 	}
 	// The checksums of a replaced image still say what each block must contain, so table C takes only matching bytes.
 	hasValidSums := func(own, peer *replica.Summary) bool {
-		return j.IsUnused || own.Condition == volumestate.ImageReplaced && own.Position >= peer.PeerPosition
+		return j.IsUnused || own.Condition == volumestate.ImageReplaced && !own.IsRolledBack(peer)
 	}
 	if j.IsListed && hasValidSums(j.Own, j.Peer) {
 		roles[local] = recovery.PeerListed
@@ -79,35 +82,40 @@ func (j Join) AreBothCurrent() bool {
 // The operator has accepted that the promoted node lacks writes, and the other is no source.
 func (j Join) AfterPromotion(isPromoted bool) Join {
 	own, peer := *j.Own, *j.Peer
+	j.discardedPosition = max(own.PeerPosition, peer.PeerPosition)
 	if isPromoted {
 		peer.PeerPosition = 0
 	} else {
 		own.PeerPosition = 0
 	}
-	j.Own, j.Peer = &own, &peer
+	j.Own, j.Peer, j.followsPromotion = &own, &peer, true
 	return j
 }
 
 // GetSeriesStart returns the position from which both replicas continue.
 func (j Join) GetSeriesStart() replica.Position {
-	return max(j.Own.Position, j.Peer.Position).GetNextSeries()
+	return max(j.Own.Position, j.Peer.Position, j.Own.PeerPosition, j.Peer.PeerPosition, j.discardedPosition).GetNextSeries()
 }
 
 // JoinPeer follows BeginMerge on both nodes. It changes neither image.
 func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 	switch {
 	case join.Own.IsRolledBack(join.Peer):
-		v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
+		if v.IsCurrent() {
+			v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
+		}
 		err = v.SetCondition(t, volumestate.RolledBack)
 	case join.AreBothCurrent():
 		err = v.Replica.Adopt(t, join.Peer)
 	}
 	if err == nil {
-		v.Replica.NotePeerPosition(join.Peer.Position)
+		v.Replica.NotePeerPosition(join.Peer.SharedPosition)
+		v.hasOwnSeries = false
 		if join.takesPeerAttachment() {
 			v.Replica.SetAttachment(join.GetSeriesStart(), join.Peer.Attachment.Value)
 		}
-		err = v.Replica.Advance(t, join.GetSeriesStart())
+		v.Replica.StartSharedSeries(join.GetSeriesStart())
+		err = t.AwaitError(v.Replica.Sync)
 	}
 	return v.handleDiskError(err)
 }
@@ -136,6 +144,10 @@ func (v *Volume) AttachPrimary(link *Link, join Join) {
 	if !faultpoint.IsActive("connection-stores-no-peer-position") {
 		v.Replica.NotePeerPosition(join.GetSeriesStart())
 	}
+	if v.hasOwnSeries { // The node has served alone since JoinPeer.
+		v.hasOwnSeries = false
+		v.Replica.StartSharedSeries(join.GetSeriesStart())
+	}
 	v.comparison = newComparison(v.Replica, join)
 	v.linkCount++
 	v.updateWorkingSet()
@@ -149,7 +161,7 @@ func (v *Volume) Detach() {
 		return
 	}
 	l, c, s := v.link, v.caller, v.secondary
-	v.link, v.caller, v.secondary, v.comparison, v.hasOwnSeries = nil, nil, nil, comparison{}, false
+	v.link, v.caller, v.secondary, v.comparison = nil, nil, nil, comparison{}
 	v.updateWorkingSet()
 	l.close(c != nil && c.hasWrites())
 	if c != nil {
@@ -206,6 +218,11 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 
 // reservePosition returns the position of a request that is sent or logged before the next write.
 func (v *Volume) reservePosition() replica.Position {
+	if v.link == nil && !v.hasOwnSeries {
+		v.hasOwnSeries = true
+		v.Replica.StartOwnSeries()
+		v.updateWorkingSet()
+	}
 	v.Replica.Reach(v.Replica.GetPosition() + 1)
 	return v.Replica.GetPosition()
 }

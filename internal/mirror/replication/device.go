@@ -183,6 +183,7 @@ func (v *Volume) complete(op *operation, err error) {
 		v.locks.Unlock(&op.lock)
 	}
 	if op.donor != nil {
+		op.donor.logEnd = max(op.donor.logEnd, op.logEnd)
 		v.completePart(op.donor, err)
 	}
 	v.completePart(op, err)
@@ -197,6 +198,15 @@ func (v *Volume) completePart(op *operation, err error) {
 	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
+	if op.err == nil && op.needsPublication() {
+		v.awaitPublication(op)
+	} else {
+		v.resolveReports(op)
+	}
+}
+
+// resolveReports acknowledges op, once the reports that it has made obsolete are resolved.
+func (v *Volume) resolveReports(op *operation) {
 	if op.err == nil && op.rewrittenBlocks.Count > 0 {
 		v.Go(func(t *task.Task) {
 			v.shared.ResolveUndecidedReports(t, v.name, op.rewrittenBlocks)
@@ -233,6 +243,7 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 			op.isZeroing = !part.KeepAllocated
 			v.fillEdges(op)
 		})
+		parent.logEnd = op.logEnd
 		if err = part.Err; err != nil {
 			break
 		}
@@ -243,7 +254,7 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 // splitZeroing returns the aligned part of request first, because that may free the space that a write of an edge needs.
 func splitZeroing(request *block.Request) (parts []*block.Request) {
 	for offset, end := request.Offset, request.Offset+request.Length; offset < end; {
-		part := &block.Request{Op: block.OpZero, FUA: request.FUA, KeepAllocated: request.KeepAllocated, Offset: offset, Length: (end - offset) / block.Size * block.Size}
+		part := &block.Request{Op: block.OpZero, KeepAllocated: request.KeepAllocated, Offset: offset, Length: (end - offset) / block.Size * block.Size}
 		if offset%block.Size != 0 || part.Length == 0 {
 			part.Op, part.Length = block.OpWrite, min(end-offset, block.Size-offset%block.Size)
 			parts = append(parts, part)

@@ -35,15 +35,23 @@ type plan struct {
 	source  side
 	// needsCopy means that the other side gets the source's content, and keepsOverwritten that its own goes to the quarantine.
 	needsCopy, keepsOverwritten bool
+	// replacesUnreadable means that the other side cannot read its copy, so the new one is read back.
+	replacesUnreadable bool
 	// needsSettlement marks the sides whose record, checksum or set of bad blocks must change.
 	needsSettlement [2]bool
 	// cause is that of the report, if any.
 	cause     divergence.Cause
 	isDamaged [2]bool
+	// hasMismatch means that the cause is a read error, and that the other copy fails its own checksum.
+	hasMismatch bool
 	// isUnsynced means that the block awaits a comparison.
 	isUnsynced bool
 	// isOpen means that a listed node has an open record of the block.
 	isOpen bool
+	// isOfForeignImage means that the target's bytes have never had a checksum.
+	isOfForeignImage bool
+	// forgetsSum means that a rejection leaves both nodes without a checksum.
+	forgetsSum bool
 	// acceptsLoss means that an operator has chosen a copy that is not good.
 	acceptsLoss bool
 }
@@ -138,7 +146,7 @@ func (r *reconciliation) planBlock(index int) plan {
 // planOpenBlock applies table B.
 func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	listed := b.sides
-	if len(listed) > 1 && r.roles[listed[1]] != recovery.PeerListed {
+	if len(listed) > 1 && (r.roles[listed[1]] != recovery.PeerListed || r.volume.policy.IsSoleAuthority) {
 		listed = listed[:1]
 	}
 	var input recovery.OpenBlock
@@ -151,6 +159,9 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	isClosed := false
 	for _, s := range listed {
 		found := &b.copies[s]
+		if found.MayBeVolatile { // No decision may rest on it, and nothing is known to be damaged.
+			return plan{verdict: postpone}, input.New
+		}
 		added := recovery.OpenCopy{Content: found.Content, IsUnreadable: found.IsUnreadable, IsBad: found.IsBad, Expected: found.Stored}
 		if found.OpenPosition != newest {
 			added.Record, isClosed = recovery.Closed, true
@@ -174,6 +185,9 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	}
 	p := planCopy(b, listed[decision.Source])
 	target := p.source.getOpposite()
+	if decision.Action == recovery.AcceptTorn && b.copies[p.source].Stored == checksum.Unknown {
+		return plan{verdict: useSource, source: p.source}, checksum.Unknown // No guest has seen the block, whose first zeroing was interrupted.
+	}
 	if decision.Action == recovery.AcceptTorn {
 		p.cause, p.keepsOverwritten = divergence.Unverified, p.needsCopy && len(listed) > 1 && !b.copies[target].IsUnreadable
 	} else if p.needsCopy && len(listed) > 1 && (isClosed || b.copies[target].IsUnreadable) {
@@ -193,7 +207,11 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 	}
 	// The dirty sets keep a compared block until the next SaveProgress.
 	input.IsDirty = isUnsynced && (own.IsDirty || other.IsDirty || other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty"))
-	input.IsDirty = input.IsDirty || isUnsynced && input.PeerRole == recovery.PeerNoSource
+	isNoSource, followsPromotion := input.PeerRole == recovery.PeerNoSource, r.volume.comparison.followsPromotion
+	if isNoSource { // Its own dirty set has every block, and explains none.
+		isNew := r.volume.comparison.isFirstCopy || other.Stored == checksum.Unknown && other.Content == checksum.Zero
+		input.IsDirty = isUnsynced && (own.IsDirty || r.job.Origin != nil || followsPromotion || isNew)
+	}
 	decision := recovery.DecideClosedBlock(input)
 	switch decision.Action {
 	case recovery.ReportUndecided:
@@ -204,7 +222,13 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 		if mayRetry {
 			return planFailure(b, postpone, decision.Sum), decision.Sum
 		}
-		return planFailure(b, reject, decision.Sum), decision.Sum
+		p := planFailure(b, reject, decision.Sum)
+		// With the checksum, bytes that an operator has discarded would be a good copy once their node is listed.
+		mayMatch := other.IsUnreadable || other.Content == decision.Sum
+		if followsPromotion && isNoSource && mayMatch && !faultpoint.IsActive("discarded-copy-keeps-checksum") {
+			p.forgetsSum = true
+		}
+		return p, decision.Sum
 	case recovery.RepairPrimary:
 		authority = authority.getOpposite()
 	case recovery.Serve, recovery.ServeAndCopy:
@@ -212,6 +236,13 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 	p := planCopy(b, authority)
 	if decision.NeedsReport {
 		p.noteDamage(b, p.source.getOpposite())
+	}
+	p.isOfForeignImage = isNoSource && p.cause != "" && other.Stored == checksum.Unknown
+	// No guest has replaced the bytes that an operator's decision overwrites.
+	isDiscarded := isNoSource && followsPromotion || p.needsCopy && r.hasAcceptedLoss
+	p.keepsOverwritten = p.keepsOverwritten || p.needsCopy && !p.replacesUnreadable && isDiscarded
+	if target := &b.copies[p.source.getOpposite()]; p.cause == divergence.ChecksumMismatch && target.IsBad && b.copies[p.source].IsBad {
+		p.cause, p.isDamaged = "", [2]bool{} // The rejection is reported. The target may merely have missed the write.
 	}
 	return p, decision.Sum
 }
@@ -223,7 +254,7 @@ func (b *examinedBlock) doReadableCopiesDiffer() bool {
 // planCopy returns a plan without a report.
 func planCopy(b *examinedBlock, source side) plan {
 	needsCopy := len(b.sides) > 1 && (b.copies[source.getOpposite()].IsUnreadable || b.copies[local].Digest != b.copies[remote].Digest)
-	return plan{verdict: useSource, source: source, needsCopy: needsCopy}
+	return plan{verdict: useSource, source: source, needsCopy: needsCopy, replacesUnreadable: needsCopy && b.copies[source.getOpposite()].IsUnreadable}
 }
 
 // noteDamage makes p report the copy of target, and keep its bytes.
@@ -239,11 +270,15 @@ func (p *plan) noteDamage(b *examinedBlock, target side) {
 // planFailure returns a plan for a block without a copy that may be served.
 func planFailure(b *examinedBlock, result verdict, expected checksum.Sum) plan {
 	p := plan{verdict: result, cause: divergence.NoGoodCopy}
+	mayHaveMissedWrite := len(b.sides) == 1 && b.copies[local].IsBad // The first report has named the damaged node.
 	if slices.ContainsFunc(b.sides, func(s side) bool { return b.copies[s].IsUnreadable }) {
 		p.cause = divergence.ReadError
 	}
 	for _, s := range b.sides {
-		p.isDamaged[s] = b.copies[s].IsUnreadable || p.cause == divergence.NoGoodCopy && b.copies[s].Content != expected
+		p.isDamaged[s] = b.copies[s].IsUnreadable || p.cause == divergence.NoGoodCopy && b.copies[s].Content != expected && !mayHaveMissedWrite
+		found := &b.copies[s]
+		p.hasMismatch = p.hasMismatch || p.cause == divergence.ReadError && !found.IsUnreadable && !found.IsBad &&
+			found.OpenPosition == 0 && found.Stored < checksum.Lost && found.Content != found.Stored && found.Content != expected
 	}
 	return p
 }
@@ -271,6 +306,8 @@ func (r *reconciliation) planSettlement(b *examinedBlock, s side, p plan, sum ch
 		return found.Content, found.OpenPosition != 0
 	case p.verdict == useSource:
 		return sum, found.OpenPosition != 0 || found.Stored != sum || found.IsBad
+	case p.forgetsSum:
+		return checksum.Unknown, true
 	case !p.isOpen && (r.roles[s] == recovery.PeerListed || faultpoint.IsActive("keep-checksum-of-rejected-block")):
 		return checksum.Lost, !found.IsBad // The table keeps its checksum.
 	case sum == checksum.Lost:

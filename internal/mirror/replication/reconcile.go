@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/faultpoint"
@@ -119,6 +121,8 @@ type reconciliation struct {
 	outcome Outcome
 	// missedDiscards is the result of findMissedDiscards.
 	missedDiscards rangeset.Set
+	// hasAcceptedLoss means that an operator has accepted the loss of one of the blocks.
+	hasAcceptedLoss bool
 }
 
 // errNoSource ends a job on a volume of which neither replica is known to be current.
@@ -138,10 +142,16 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.examine(t, memory); err != nil {
 		return Outcome{}, err
 	}
+	if r.caller != nil && slices.ContainsFunc(r.copies[local], func(found replica.Copy) bool { return found.MayBeVolatile }) {
+		_ = v.handleDiskError(errors.New("the image cannot be synced"))
+	}
 	if err := r.checkOrigin(); err != nil {
 		return Outcome{}, err
 	}
 	r.missedDiscards = r.findMissedDiscards(t)
+	if hasReport := v.shared.HasAcceptedLoss; hasReport != nil && r.caller != nil {
+		r.hasAcceptedLoss = hasReport(v.name, job.Blocks.First*block.Size, job.Blocks.Count*block.Size)
+	}
 	runs := r.planRuns()
 	if err := r.checkUnreadableTargets(runs); err != nil {
 		return Outcome{}, err
@@ -149,6 +159,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.keepOverwritten(t, runs); err != nil {
 		return Outcome{}, err
 	}
+	r.boundFragmentReports(t, runs)
 	r.storeProvisionalReports(t, runs)
 	err := r.executeRuns(t, runs)
 	if !job.DryRun {
@@ -252,7 +263,7 @@ func (r *reconciliation) executePlan(t *task.Task, run plannedRun) (hasContent, 
 	case r.job.DryRun:
 		r.addReport(run, false)
 		return false, run.verdict == useSource && !run.needsCopy, nil
-	case run.verdict == postpone && r.caller != nil && run.isUnsynced && !r.job.isForGuest && !r.job.IsLastAttempt:
+	case run.verdict == postpone && r.volume.comparison.unsynced.Overlaps(run.blocks) && !r.job.isForGuest && !r.job.IsLastAttempt:
 		return false, false, nil // The resync tries again, and reports nothing yet.
 	}
 	hasContent, readBackFailure, err := r.applyPlan(t, run)
@@ -289,6 +300,10 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 	switch isLocalFailure := errors.Is(err, errLocalWrite); {
 	case r.job.Chosen != nil:
 		return err
+	case run.isOpen && !r.job.isForGuest && r.roles == [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed} && isNoSpace(err):
+		// Both nodes have the record, so either can decide it alone. After an outage, neither could until the resync has ended.
+		r.deferBlocks(run.blocks)
+		return nil
 	case !run.isUnsynced:
 		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", run.blocks.First, "error", err)
 		return nil
@@ -309,14 +324,27 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 
 // finishComparison follows the execution of run.
 func (r *reconciliation) finishComparison(run plannedRun) {
-	switch c := &r.volume.comparison; {
+	// The target lacks the block, so it stays dirty until the source can read it.
+	awaitsSource := run.verdict == reject && run.cause == divergence.ReadError && run.isDamaged[r.getAuthority()]
+	switch {
 	case r.checkLink() != nil || r.caller == nil || !run.isUnsynced:
-	case run.verdict != postpone:
+	case run.verdict != postpone && !awaitsSource:
 		r.volume.markCompared(run.blocks, false)
-	case r.job.IsLastAttempt && run.isOpen:
-		c.unsynced.Remove(run.blocks)
-		c.deferred.Add(run.blocks)
+	case r.job.IsLastAttempt && run.isOpen || awaitsSource:
+		r.deferBlocks(run.blocks)
 	}
+}
+
+// deferBlocks lets the resync finish while blocks keep their open records.
+func (r *reconciliation) deferBlocks(blocks rangeset.Range) {
+	if c := &r.volume.comparison; r.checkLink() == nil {
+		c.unsynced.Remove(blocks)
+		c.deferred.Add(blocks)
+	}
+}
+
+func isNoSpace(err error) bool {
+	return errors.Is(err, unix.ENOSPC) || errors.Is(err, block.ErrNoSpace)
 }
 
 // storeProvisionalReports precedes the repairs, which erase the evidence. If one is interrupted, its range is checked again.
@@ -335,6 +363,10 @@ func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun
 func (r *reconciliation) addReport(run plannedRun, isRepaired bool) {
 	if run.cause != "" {
 		r.outcome.Reports = append(r.outcome.Reports, r.newReport(run, isRepaired))
+	}
+	if run.hasMismatch {
+		run.cause, run.isDamaged = divergence.ChecksumMismatch, [2]bool{!run.isDamaged[local], !run.isDamaged[remote]}
+		r.outcome.Reports = append(r.outcome.Reports, r.newReport(run, false))
 	}
 }
 

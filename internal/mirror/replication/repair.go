@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/replica"
@@ -42,7 +43,7 @@ func (r *reconciliation) applyPlan(t *task.Task, run plannedRun) (hasContent boo
 	if last := first.getOpposite(); err == nil && run.needsSettlement[last] {
 		err = r.settle(t, last, run, nil)
 	}
-	if err == nil && run.needsCopy && (run.cause != "" || r.job.ReadsBack) {
+	if err == nil && run.needsCopy && (run.cause != "" || run.replacesUnreadable || run.keepsOverwritten && !run.isUnsynced || r.job.ReadsBack) {
 		readBackFailure, err = r.readBack(t, run.source, run.blocks)
 	}
 	return hasContent, readBackFailure, err
@@ -118,10 +119,14 @@ func (r *reconciliation) settle(t *task.Task, s side, run plannedRun, content []
 	}
 	if s == remote {
 		_, err := r.caller.run(t, header, sums, content)
+		if err == nil && run.isOpen {
+			v.Replica.NotePeerPosition(header.Position)
+		}
 		return err
 	}
 	settlement := newSettlement(&header, sums, content)
-	settlement.IsAlone = r.caller == nil && (run.isOpen || run.acceptsLoss)
+	// Once the record has ended, only the dirty set tells that an earlier state of an unlisted peer lacks the blocks.
+	settlement.IsAlone = run.isOpen && r.roles[remote] != recovery.PeerListed || run.verdict == useSource && r.caller == nil
 	v.primary.diskOperationCount++
 	defer v.primary.endDiskOperation()
 	if err := v.Replica.Settle(t, settlement); err != nil {
@@ -135,7 +140,8 @@ func newSettlement(header *wire.Header, sums []checksum.Sum, content []byte) rep
 	s := replica.Settlement{Record: replica.Record{Position: header.Position, Blocks: header.Blocks, Sums: sums}, IsBad: header.Flags&wire.Bad != 0}
 	if header.Type == wire.Write {
 		s.Change, s.Data = replica.WriteContent, content
-	} else if header.Type == wire.Zero {
+	}
+	if header.Type == wire.Zero {
 		s.Change = replica.ZeroContent
 	}
 	return s

@@ -43,7 +43,6 @@ import (
 	"twindisk/internal/storage/imagecheck"
 	"twindisk/internal/storage/replica"
 	"twindisk/internal/storage/volumestate"
-	"twindisk/internal/storage/wal"
 )
 
 // The reasons for which a link ends, beside the errors of its stream and its frames.
@@ -73,6 +72,8 @@ type Shared struct {
 	BeforeRepair func(*task.Task, []divergence.Report)
 	// HasUndecidedReport, unless it is nil, reports that an unrepaired report of divergence.Undecided overlaps a range of bytes.
 	HasUndecidedReport func(volume string, offset, length int64) bool
+	// HasAcceptedLoss is required with HasUndecidedReport, and is the same for divergence.AcceptedLoss.
+	HasAcceptedLoss func(volume string, offset, length int64) bool
 	// ResolveUndecidedReports is required with HasUndecidedReport. It follows a guest's write of whole blocks, which makes both reported
 	// copies obsolete, and returns once their reports are durably marked as repaired.
 	ResolveUndecidedReports func(t *task.Task, volume string, blocks rangeset.Range)
@@ -96,10 +97,6 @@ type Shared struct {
 
 	operations   eventloop.ObjectPool[operation]
 	peerRequests eventloop.ObjectPool[peerRequest]
-}
-
-func (s *Shared) isPublished(offset wal.Offset) bool {
-	return wal.Offset(s.PublishedOffset.Load()) >= offset
 }
 
 // Policy is what the node's membership allows a volume to do.
@@ -151,10 +148,8 @@ type Volume struct {
 	peerExpectedUntil time.Duration
 
 	comparison comparison
-	// hasOwnSeries means that the volume serves alone, with positions that the peer has never seen.
+	// hasOwnSeries means that the volume has taken a position without a link since its latest connection.
 	hasOwnSeries bool
-	// awaitsPublication means that RequestPublication has yet to call back.
-	awaitsPublication bool
 	// keptDigests identifies the contents that repairs have put into the quarantine. A repair that fails is repeated without end.
 	keptDigests map[xxh3.Uint128]bool
 
@@ -237,20 +232,6 @@ func (v *Volume) isStandalone() bool {
 	return v.link == nil && v.policy.Serve && v.policy.IsStandalone && v.IsCurrent() && v.peerRequestCount == 0
 }
 
-// awaitPublication resumes the operations once the witness holds the log's position.
-func (v *Volume) awaitPublication() {
-	if v.awaitsPublication {
-		return
-	}
-	v.awaitsPublication = true
-	v.shared.RequestPublication(func() {
-		v.Post(func() {
-			v.awaitsPublication = false
-			v.primary.resume()
-		})
-	})
-}
-
 // getRefusal returns the error of a request that cannot be served.
 func (v *Volume) getRefusal() error {
 	if v.policy.Refusing && !v.policy.IsDeposed {
@@ -270,11 +251,6 @@ func (v *Volume) isWritable() bool { return v.isServing() && (v.link != nil || !
 
 // resume moves every waiting operation on after a change of policy or link.
 func (v *Volume) resume() {
-	if v.isStandalone() && !v.hasOwnSeries {
-		v.hasOwnSeries = true
-		v.Replica.Reach(v.Replica.GetPosition().GetNextSeries())
-		v.updateWorkingSet()
-	}
 	v.primary.resume()
 	v.startHeld(&v.heldReads)
 	v.startHeld(&v.heldWrites)

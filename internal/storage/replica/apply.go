@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"twindisk/internal/base/faultpoint"
@@ -46,6 +47,10 @@ func (r *Replica) applyEntry(e *entry) {
 		r.state.Dirty.Add(e.blocks)
 	case kindFinish:
 		r.state.Stage = volumestate.Finished
+	case kindOwnSeries:
+		r.state.OwnSeriesStart = cmp.Or(r.state.OwnSeriesStart, uint64(e.position))
+	case kindSharedSeries:
+		r.state.OwnSeriesStart = 0
 	case kindAttachment:
 		r.state.Attachment = volumestate.Attachment{Value: *e.attachment, Position: uint64(e.position)}
 	case kindAdvance:

@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"sort"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
 )
 
@@ -24,13 +27,14 @@ func (r *Replica) GetCondition() volumestate.Condition {
 
 // SetCondition durably changes the condition. If that needs a full comparison, the whole volume becomes dirty, and no write may be pending.
 func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) error {
-	r.checkpointLock.Lock(t)
-	defer r.checkpointLock.Unlock()
-	if r.lastOffset != 0 { // A replay of earlier entries must not shrink the new dirty set.
+	// A replay of earlier entries must not shrink the new dirty set. The sync may wait for a checkpoint, so it precedes the lock.
+	if r.lastOffset != 0 {
 		if err := r.syncLog(t); err != nil {
 			return err
 		}
 	}
+	r.checkpointLock.Lock(t)
+	defer r.checkpointLock.Unlock()
 	r.applyCondition(condition)
 	_, err := r.checkpointLocked(t)
 	return err
@@ -42,13 +46,55 @@ func (r *Replica) applyCondition(condition volumestate.Condition) {
 	if condition != volumestate.Current && (previous == volumestate.NeverCopied || previous == volumestate.RolledBack && condition != volumestate.NeverCopied) {
 		condition = previous
 	}
-	r.state.Condition = condition
+	r.state.Condition, r.state.HasForeignContent = condition, r.state.HasForeignContent && condition == volumestate.NeverCopied
 	r.condition.Store(uint32(condition))
 	if NeedsFullComparison(condition) {
 		// The image need not be the one that those writes were changing, so no content may pass as torn.
 		r.open.removeBetween(1, math.MaxUint64, r.storeSums)
 		r.state.Dirty.Add(rangeset.Range{Count: r.state.GetBlockCount()})
 	}
+	if condition == volumestate.RolledBack && !faultpoint.IsActive("rollback-keeps-unknown-sums") {
+		r.rejectUnknownSums()
+	}
+}
+
+// rejectUnknownSums makes the segments bad in which a block has no checksum, since the lost entries may have had one.
+// That changes nothing for a block that matches its checksum.
+func (r *Replica) rejectUnknownSums() {
+	blocks := rangeset.Range{Count: r.state.GetBlockCount()}
+	for first := int64(0); first < blocks.Count; first += checksum.SegmentBlockCount {
+		segment := blocks.Intersect(rangeset.Range{First: first, Count: checksum.SegmentBlockCount})
+		if r.state.Table.HasUnknown(segment.First, segment.Count) {
+			r.state.Bad.Add(segment)
+		}
+	}
+}
+
+// Evidence is what a replica tells about a restore of its node's other metadata.
+type Evidence struct {
+	Condition volumestate.Condition
+	// Position is Summary.SharedPosition.
+	Position Position
+	// HasServedAlone means that the replica has closed a guest's write without its peer since the last resync.
+	HasServedAlone bool
+}
+
+// GetEvidence follows Open.
+func (r *Replica) GetEvidence() Evidence {
+	isInUse := r.state.Condition == volumestate.Current && r.state.Stage == volumestate.Finished
+	// A converted replica may be dirty although it has not served alone.
+	hasServedAlone := isInUse && !r.state.Dirty.IsEmpty() && r.position >= seriesGap
+	return Evidence{Condition: r.state.Condition, Position: r.getSharedPosition(), HasServedAlone: hasServedAlone}
+}
+
+// ReadEvidence is GetEvidence for a closed replica, on the loop of scheduler. It needs no image.
+func (s *Store) ReadEvidence(t *task.Task, scheduler *task.Scheduler, volumeID uint64, metadataPrefix string) (_ Evidence, err error) {
+	r := New(s, scheduler, volumeID, Paths{MetadataPrefix: metadataPrefix})
+	if r.state, err = volumestate.Open(t, s.GetStateOptions(scheduler, volumeID, metadataPrefix)); err != nil {
+		return Evidence{}, err
+	}
+	loss, err := r.replayState(t)
+	return r.GetEvidence(), errors.Join(loss, err, r.state.Close(t))
 }
 
 // MarkFinished precedes the first request of a guest, so it is durable with the record of any write.

@@ -11,9 +11,7 @@ import (
 // MapData lists the blocks that the image, the table or an open record says may hold data. It extends a truncated image.
 func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
 	hasUnknownSums := r.state.Table.HasUnknown(blocks.First, blocks.Count)
-	if err := r.Image.SyncUnconfirmed(t); err != nil { // A power loss must not fill a hole again.
-		return datamap.Map{}, err
-	}
+	_ = r.Image.SyncUnconfirmed(t) // A power loss must not fill a hole again. A failure here already has.
 	dataMap, err := r.Image.MapAllocated(t, blocks)
 	if err != nil {
 		return dataMap, err

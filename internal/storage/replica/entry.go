@@ -21,6 +21,8 @@ const (
 	kindHole
 	kindDirty
 	kindFinish
+	kindOwnSeries
+	kindSharedSeries
 	kindAttachment
 )
 
@@ -37,7 +39,8 @@ const (
 
 var allowedFlags = map[entryKind]entryFlags{
 	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad,
-	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindAttachment: 0,
+	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindOwnSeries: 0, kindSharedSeries: 0,
+	kindAttachment: 0,
 }
 
 const (

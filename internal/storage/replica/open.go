@@ -21,6 +21,8 @@ type Layout struct {
 	IsSparse bool
 	// IsUnused means that no client has used the volume, and IsUnfinished that its creation or import has yet to end on this node.
 	IsUnused, IsUnfinished bool
+	// HasForeignContent means that an operator has let Create take an image with other data.
+	HasForeignContent bool
 	// Image is what ReadImageFile returns after Create.
 	Image volumestate.ImageFile
 }
@@ -28,17 +30,18 @@ type Layout struct {
 // Create durably replaces the metadata by that of a new replica in condition, and extends the image. With erase
 // the volume reads as zeros. Otherwise the image keeps its bytes, whose checksums are unknown.
 func (r *Replica) Create(t *task.Task, layout Layout, condition volumestate.Condition, erase bool) error {
-	return r.load(t, func(t *task.Task, tableID uint64) error {
-		if err := r.createState(t, layout, tableID); err != nil {
-			return err
-		}
-		if _, err := r.Image.extend(t, 0, r.blockCount, erase); err != nil {
+	err := r.createState(t, layout)
+	if err == nil {
+		_, err = r.Image.extend(t, 0, r.blockCount, erase)
+	}
+	return r.load(t, func(t *task.Task) error {
+		if err != nil {
 			return err
 		}
 		if !erase {
 			r.forgetSums(r.GetBlocks(), condition == volumestate.RolledBack)
 		}
-		r.state.Image = layout.Image
+		r.state.Image, r.state.HasForeignContent = layout.Image, layout.HasForeignContent
 		if layout.IsUnfinished {
 			r.state.Stage = volumestate.Unfinished
 		}
@@ -48,7 +51,9 @@ func (r *Replica) Create(t *task.Task, layout Layout, condition volumestate.Cond
 	})
 }
 
-func (r *Replica) createState(t *task.Task, layout Layout, tableID uint64) (err error) {
+func (r *Replica) createState(t *task.Task, layout Layout) (err error) {
+	var tableID uint64
+	_ = t.Call(r.store.log.Scheduler, func(*task.Task) error { tableID = r.store.options.Random(); return nil })
 	r.blockCount = layout.SizeBytes / block.Size
 	initial := volumestate.Initial{BlockCount: r.blockCount, IsSparse: layout.IsSparse, TableID: tableID}
 	r.state, err = volumestate.Create(t, r.store.GetStateOptions(r.Scheduler, r.volumeID, r.metadataPrefix), initial)
@@ -63,12 +68,14 @@ func (r *Replica) forgetSums(blocks rangeset.Range, isLost bool) {
 	}
 }
 
-// load runs body, and adds the replica to its store. No checkpoint retires entries in between.
-func (r *Replica) load(t *task.Task, body func(t *task.Task, tableID uint64) error) error {
+// load runs body, and adds the replica to its store. No checkpoint runs in between, so body must not wait for the image.
+func (r *Replica) load(t *task.Task, body func(t *task.Task) error) error {
 	err := r.store.runLocked(t, func(t *task.Task) error {
-		tableID := r.store.options.Random()
-		err := t.Call(r.Scheduler, func(t *task.Task) error { return body(t, tableID) })
+		err := t.Call(r.Scheduler, body)
 		if err == nil {
+			slot := r.store.claimPeerSlot(r.volumeID)
+			r.NotePeerPosition(Position(slot.position.Load()))
+			r.peerSlot.Store(slot)
 			r.store.replicas = append(r.store.replicas, r)
 		}
 		return err
@@ -83,8 +90,12 @@ func (r *Replica) load(t *task.Task, body func(t *task.Task, tableID uint64) err
 // Open loads the metadata of an existing volume, replays the log in memory, and syncs the image. The replica keeps its stored
 // size if that is below the one in layout. Lost or old metadata makes it RolledBack, and a truncated image ImageReplaced.
 func (r *Replica) Open(t *task.Task, layout Layout) error {
-	return r.load(t, func(t *task.Task, tableID uint64) error {
-		loss, err := r.loadState(t, layout, tableID)
+	imageSize, sizeErr := r.Image.GetSize(t)
+	if r.Image.offlineCause == nil {
+		_ = r.Image.SyncUnconfirmed(t) // After an error, each Examine tries again.
+	}
+	return r.load(t, func(t *task.Task) error {
+		loss, err := r.loadState(t, layout)
 		if err != nil {
 			return err
 		}
@@ -92,32 +103,37 @@ func (r *Replica) Open(t *task.Task, layout Layout) error {
 			r.store.options.Logger.Error("the volume's metadata is lost or old, so every block will be compared with the peer's",
 				"path", r.Image.Path, "error", loss)
 			r.applyCondition(volumestate.RolledBack)
+			if layout.IsUnused {
+				r.state.Bad.Clear() // No lost entry had a guest's checksum.
+			}
 		}
-		if size, err := r.Image.GetSize(t); err == nil && size < r.blockCount*block.Size {
+		if sizeErr == nil && imageSize < r.blockCount*block.Size {
 			r.store.options.Logger.Error("the image is truncated, so every block will be compared with the peer's", "path", r.Image.Path)
 			r.applyCondition(volumestate.ImageReplaced)
-		}
-		if r.Image.offlineCause == nil {
-			_ = r.Image.SyncUnconfirmed(t) // After an error, each Examine tries again.
 		}
 		return nil
 	})
 }
 
 // loadState returns in loss why the state may lack writes.
-func (r *Replica) loadState(t *task.Task, layout Layout, tableID uint64) (loss, err error) {
+func (r *Replica) loadState(t *task.Task, layout Layout) (loss, err error) {
 	r.state, err = volumestate.Open(t, r.store.GetStateOptions(r.Scheduler, r.volumeID, r.metadataPrefix))
 	if errors.Is(err, volumestate.ErrLost) {
-		if err := r.createState(t, layout, tableID); err != nil {
+		if err := r.createState(t, layout); err != nil {
 			return nil, err
 		}
 		r.hasLostState = true
-		r.forgetSums(r.GetBlocks(), !layout.IsUnused)
+		r.forgetSums(r.GetBlocks(), true)
 		return err, nil
 	} else if err != nil {
 		return nil, err
 	}
 	r.blockCount = min(layout.SizeBytes/block.Size, r.state.GetBlockCount())
+	return r.replayState(t)
+}
+
+// replayState continues from the loaded checkpoint.
+func (r *Replica) replayState(t *task.Task) (loss, err error) {
 	r.position = Position(r.state.Position)
 	r.peerPosition.Store(r.state.PeerPosition)
 	r.condition.Store(uint32(r.state.Condition))
@@ -134,6 +150,9 @@ func (r *Replica) replayLog(t *task.Task) error {
 	s.mutex.Lock()
 	found := s.unreplayed[r.volumeID]
 	s.mutex.Unlock()
+	for index := range found.entries { // That stays true even if the log is lost.
+		r.NotePeerPosition(found.entries[index].peerPosition)
+	}
 	switch replayOffset := wal.Offset(header.ReplayOffset); {
 	case s.GetLogLoss() != nil:
 		return s.GetLogLoss()

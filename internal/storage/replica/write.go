@@ -205,25 +205,26 @@ func (r *Replica) CloseThrough(position Position) {
 }
 
 // CloseOverlapping is CloseRecord for each pending record of blocks. The peer has locked them, so those writes have ended on both nodes.
+// So have the earlier writes that overlap one of those. They are closed first, or their checksums would replace later ones.
 func (r *Replica) CloseOverlapping(blocks rangeset.Range) {
-	for _, position := range r.listPending(blocks) {
+	var positions []Position
+	ended, records := []rangeset.Range{blocks}, r.pending.Items()
+	for index := len(records) - 1; index >= 0; index-- {
+		if found := &records[index]; !found.hasEnded && slices.ContainsFunc(ended, found.blocks.Overlaps) {
+			positions, ended = append(positions, found.position), append(ended, found.blocks)
+		}
+	}
+	for _, position := range slices.Backward(positions) {
 		r.CloseRecord(position, false)
 	}
 }
 
-func (r *Replica) listPending(blocks rangeset.Range) (positions []Position) {
-	records := r.pending.Items()
-	for index := range records {
-		if found := &records[index]; !found.hasEnded && found.blocks.Overlaps(blocks) {
-			positions = append(positions, found.position)
-		}
-	}
-	return positions
-}
-
-// Abandon leaves the pending record at position open, after OnDone. Its blocks then need a later write, or Settle.
+// Abandon leaves the record at position open if it is pending, after OnDone. Its blocks then need a later write, or Settle.
 func (r *Replica) Abandon(position Position) {
 	abandoned := r.findPending(position)
+	if abandoned == nil {
+		return
+	}
 	abandoned.hasEnded = true
 	record := abandoned.getRecord()
 	record.Sums = slices.Clone(record.Sums)
