@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -91,7 +92,9 @@ func (f *frontend) ApplyExports(set export.Set) {
 	closing.Wait()
 	if set.IsSecondary {
 		for _, name := range f.connections.ListNames() {
-			f.connections.Disconnect(name)
+			if !strings.HasPrefix(name, vmstate.StorePrefix) { // QEMU never reconnects to that socket.
+				f.connections.Disconnect(name)
+			}
 		}
 	}
 	f.openServers()

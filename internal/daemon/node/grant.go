@@ -42,6 +42,8 @@ type grant struct {
 
 // acquireGrant uses uri unless that is zero.
 func (s *volumeServer) acquireGrant(ctx context.Context, identity holder.Identity, uri block.Token) (*grant, error) {
+	isRestoreAllowed := s.allowsRestore.Swap(false)
+	identity.IsIncoming = identity.IsIncoming && !isRestoreAllowed
 	g, done := &grant{tokens: s.tokens, identity: identity}, make(chan error, 1)
 	go func() {
 		done <- s.tokens.run(context.Background(), func(t *task.Task) (err error) {
@@ -109,4 +111,17 @@ func (s *service) AttachVolume(ctx context.Context, name string) (string, error)
 		return s.frontend.tokens.registry.CreateURI(t, server.id)
 	})
 	return fmt.Sprintf("%s%s%x", name, attachment.TokenSeparator, uri[:]), err
+}
+
+func (s *service) AllowRestore(_ context.Context, name string) error {
+	server, err := s.frontend.findServer(name, false)
+	if err != nil {
+		return err
+	}
+	if server.registry.GetOwnerPID() != 0 {
+		return fmt.Errorf("volume %s is attached to a VM: stop that first", name)
+	}
+	server.allowsRestore.Store(true)
+	s.frontend.logger.Warn("an operator has allowed the restore of a VM without save IDs", "volume", name)
+	return nil
 }

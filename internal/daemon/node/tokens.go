@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/export"
 	"twindisk/internal/control/pair"
+	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/forward"
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/token"
@@ -34,7 +35,7 @@ type routedVolume struct {
 }
 
 // newPair returns the pair of options, which shares its network and its control loop with the tokens.
-func (k *tokens) newPair(options pair.Options) (*pair.Pair, error) {
+func (k *tokens) newPair(options pair.Options, volatileDirectory string) (*pair.Pair, error) {
 	pool, err := bufferpool.New(routerPoolSize)
 	if err != nil {
 		return nil, err
@@ -44,7 +45,7 @@ func (k *tokens) newPair(options pair.Options) (*pair.Pair, error) {
 	k.endpoint = forward.NewEndpoint(forward.Options{
 		Options: token.Options{
 			Self: options.Self, Scheduler: scheduler, TakeoverTimeout: options.TakeoverTimeout, Logger: options.Logger,
-			IsServing: func() bool { return k.pair.IsServing() },
+			IsServing: func() bool { return k.pair.IsServing() }, ClientsFollowRole: true,
 		},
 		NewExecutor: options.NewExecutor, Network: options.Network, Pool: pool, PeerTimeout: options.PeerTimeout,
 		AreGuestsSuspended: func() bool { return false },
@@ -57,11 +58,27 @@ func (k *tokens) newPair(options pair.Options) (*pair.Pair, error) {
 	if err != nil {
 		return nil, err
 	}
+	if k.registry.IsNew() {
+		k.registry.ImportVMs(listStartedVMs(volatileDirectory))
+	}
 	options.Network, options.OnPeerContact = k.endpoint.WrapNetwork(), k.endpoint.RecordPeerContact
 	options.BeginContentChange = k.beginContentChange
 	k.pair = pair.New(options)
 	scheduler.Post(func() { holder.StartSupervisor(k.registry) })
 	return k.pair, nil
+}
+
+// listStartedVMs returns the running hypervisors that have used a disk, by the records of package attachment.
+func listStartedVMs(volatileDirectory string) (vms []holder.Identity) {
+	recorded := attachment.ListProcesses(volatileDirectory)
+	pids := slices.Concat(recorded.Started, recorded.StartedVhost, recorded.Detached)
+	slices.Sort(pids)
+	for _, pid := range slices.Compact(pids) {
+		if identity := identifyVM(pid); identity.Kind == holder.VM {
+			vms = append(vms, identity)
+		}
+	}
+	return vms
 }
 
 // run returns the error of ctx if that ends before body, which then runs on.

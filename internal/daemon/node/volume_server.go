@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
@@ -30,6 +31,8 @@ type volumeServer struct {
 	backend block.Device
 	router  *forward.Router
 	tokens  *tokens
+	// allowsRestore means that the next client that asks for a token needs no save ID.
+	allowsRestore atomic.Bool
 	// device is what the front ends use. It counts their requests, and passes them through throttle.
 	device   *metrics.Meter
 	throttle *throttle.Device

@@ -130,6 +130,11 @@ func (c *Client) AttachVolume(ctx context.Context, name string) (exportName stri
 	return exportName, err
 }
 
+// AllowRestore implements admin.Service.
+func (c *Client) AllowRestore(ctx context.Context, name string) error {
+	return c.call(ctx, methodAllowRestore, nameArguments{Name: name}, nil, &empty{})
+}
+
 // StartVM implements admin.Service.
 func (c *Client) StartVM(ctx context.Context, name string) (output string, err error) {
 	err = c.call(ctx, methodStartVM, nameArguments{Name: name}, nil, &output)

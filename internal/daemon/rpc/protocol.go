@@ -30,6 +30,7 @@ const (
 	methodRepair             = "repair"
 	methodAcknowledge        = "acknowledge"
 	methodAttachVolume       = "attach-volume"
+	methodAllowRestore       = "allow-restore"
 	methodStartVM            = "start-vm"
 	methodExpectVMStop       = "expect-vm-stop"
 	methodSwitchover         = "switchover"

@@ -109,6 +109,9 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	addMethod(r, methodAttachVolume, func(ctx context.Context, volume nameArguments, _ progressFunc) (string, error) {
 		return service.AttachVolume(ctx, volume.Name)
 	})
+	addMethod(r, methodAllowRestore, func(ctx context.Context, volume nameArguments, _ progressFunc) (empty, error) {
+		return empty{}, service.AllowRestore(ctx, volume.Name)
+	})
 	addMethod(r, methodStartVM, func(ctx context.Context, vm nameArguments, _ progressFunc) (string, error) {
 		return service.StartVM(ctx, vm.Name)
 	})

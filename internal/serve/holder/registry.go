@@ -86,6 +86,19 @@ func Open(options Options) (*Registry, error) {
 	return r, nil
 }
 
+// IsNew reports that no daemon of this boot has called ImportVMs or had a client.
+func (r *Registry) IsNew() bool { return r.region.getLength() == 0 }
+
+// ImportVMs adds the VMs that a release without tokens has admitted. It precedes any other change.
+// Each gets its tokens when it reconnects, and needs no Load even if it was once restored.
+func (r *Registry) ImportVMs(vms []Identity) {
+	for _, vm := range vms {
+		vm.IsIncoming = false
+		r.clients = append(r.clients, &client{Identity: vm})
+	}
+	r.storeRecord()
+}
+
 // storeRecord must precede each call or reply that depends on a change.
 func (r *Registry) storeRecord() {
 	r.region.storeRecord(record{Clients: r.clients, SupersededVMs: r.vms.superseded})

@@ -19,7 +19,8 @@ const (
 )
 
 // ErrNotLoaded refuses an incoming VM that uses a disk without a Load.
-var ErrNotLoaded = errors.New("the VM's saved state has no save IDs, so its volumes may have changed: boot it instead")
+var ErrNotLoaded = errors.New("the VM's saved state has no save IDs, so its volumes may have changed: boot it instead, " +
+	"or if none was written since the save, run `twindisk volume allow-restore` and restore it again")
 
 // savedState is the node's part of a migration stream or a save file. It holds no token.
 type savedState struct {

@@ -28,7 +28,9 @@ type Options struct {
 	TakeoverTimeout time.Duration
 	// IsServing reports that this node serves, and that no other node can.
 	IsServing func() bool
-	Logger    *slog.Logger
+	// ClientsFollowRole means that a secondary serves no client, so a promotion ends the peer's attachments at once.
+	ClientsFollowRole bool
+	Logger            *slog.Logger
 }
 
 // Export is a volume that the primary serves.

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/prefetch"
 )
 
 // Grant is a front end's token for the volume. Its methods block.
@@ -25,6 +26,12 @@ type grantedDevice struct {
 
 // Size implements block.Device. Any goroutine may call it.
 func (d *grantedDevice) Size() int64 { return d.volume.Size() }
+
+// AddWorkingSet implements prefetch.Owner.
+func (d *grantedDevice) AddWorkingSet(s *prefetch.Set) {
+	prefetch.Add(s, d)
+	prefetch.AddOwner(s, d.Device)
+}
 
 // acquireGrant precedes the connection's first request.
 func (c *connection) acquireGrant() (err error) {
