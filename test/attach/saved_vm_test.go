@@ -1,11 +1,13 @@
 package attach_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"twindisk/internal/serve/vmstate"
 	"twindisk/test/pairtest"
@@ -15,6 +17,25 @@ import (
 )
 
 const staleSaveText = "has changed since the VM was saved"
+
+// formatSaveCommand returns a monitor command that creates path once the save is complete.
+func formatSaveCommand(path string) string {
+	return `migrate "exec:cat >` + path + `.new && mv ` + path + `.new ` + path + `"`
+}
+
+// saveVM ends the QEMU whose monitor is vm, and returns the path of its save.
+func (f fixture) saveVM(vm *interpreter) string {
+	path := filepath.Join(f.t.TempDir(), "saved")
+	vm.execute(formatSaveCommand(path))
+	f.WaitUntil("the VM is saved", func() bool { return pairtest.ReadText(path) != "" })
+	vm.kill()
+	return path
+}
+
+func (f fixture) continueRestoredVM(vm *interpreter) {
+	f.WaitUntil("the VM is loaded", func() bool { return !strings.Contains(vm.execute("info status"), "inmigrate") })
+	vm.execute("cont")
+}
 
 func TestRestoredGuestSeesAResizeAndIsRefusedAfterAWrite(t *testing.T) {
 	f := startFixture(t)
@@ -53,27 +74,55 @@ func TestSavedVMOnNBDIsRestoredOnlyOverItsOwnContent(t *testing.T) {
 		return f.startInterpreter("(qemu) ", "qemu-system-x86_64", arguments...)
 	}
 	saveVM := func(arguments ...string) (restoreArguments []string) {
-		path, vm := filepath.Join(t.TempDir(), "saved"), startVM(arguments...)
-		vm.execute(`migrate "exec:cat >` + path + `.new && mv ` + path + `.new ` + path + `"`)
-		f.WaitUntil("the VM is saved", func() bool { return pairtest.ReadText(path) != "" })
-		vm.kill()
-		return append(arguments, "-incoming", "exec:cat "+path)
+		return append(arguments, "-incoming", "exec:cat "+f.saveVM(startVM(arguments...)))
 	}
 	tryWrite := func(arguments []string) bool {
 		vm := startVM(arguments...)
 		defer vm.kill()
-		f.WaitUntil("the VM is loaded", func() bool { return !strings.Contains(vm.execute("info status"), "inmigrate") })
-		vm.execute("cont")
+		f.continueRestoredVM(vm)
 		return strings.Contains(vm.execute(`qemu-io disk "write -P 5 0 4k"`), writeSuccessText)
 	}
+	allowRestore := func() { f.RunCommand(nodeA, 0, "volume", "allow-restore", "vm00") }
 
 	f.writePattern(nodeA, 7)
-	require.False(t, tryWrite(saveVM()), "a VM has written after a restore without save IDs")
+	restoreArguments := saveVM()
+	require.False(t, tryWrite(restoreArguments), "a VM has written after a restore without save IDs")
+	require.Contains(t, pairtest.ReadText(f.GetPath(nodeA, "node.log")), "volume allow-restore")
 	f.requirePattern(nodeA, 7)
+	allowRestore()
+	require.True(t, tryWrite(restoreArguments))
+	require.False(t, tryWrite(restoreArguments), "allow-restore has admitted two VMs")
 
-	restoreArguments := saveVM(object...)
+	f.writePattern(nodeA, 7)
+	restoreArguments = saveVM(object...)
 	f.restartPrimary(syscall.SIGKILL)
 	require.True(t, tryWrite(restoreArguments))
 	f.requirePattern(nodeA, 5)
+	allowRestore() // It does not override a save ID.
 	f.requireVMFailsToStart(append(f.listNBDVMArguments("vm00"), restoreArguments...), staleSaveText)
+}
+
+func TestVMsOfTheHookAreSavedAndRestoredOnTheOtherNode(t *testing.T) {
+	f := startHookFixture(t, "0")
+	for _, name := range vmNames {
+		path := filepath.Join(f.definitionDirectory, name)
+		command := formatSaveCommand(path) + "\n"
+		require.NoError(t, os.WriteFile(f.GetPath(nodeA, "vms/"+name+".monitor.in"), []byte(command), 0o600))
+		f.WaitUntil("the VM is saved", func() bool { return pairtest.ReadText(path) != "" })
+		require.Contains(t, pairtest.ReadText(path), `"save_id"`)
+		f.powerOff(name)
+		definition := pairtest.ReadText(path+".args") + "\n-incoming\nexec:cat " + path + "\n"
+		require.NoError(t, os.WriteFile(path+".args", []byte(definition), 0o600))
+	}
+	f.MakePrimary(nodeB)
+	for _, name := range vmNames {
+		f.WaitUntil("the VM is started", func() bool { return f.getVMPID(nodeB, name) != "" })
+		monitor := f.GetPath(nodeB, "vms/"+name+".monitor.in")
+		f.WaitUntil("the restored VM boots again from its disk", func() bool {
+			require.NoError(t, os.WriteFile(monitor, []byte("system_reset\n"), 0o600))
+			time.Sleep(time.Second)
+			return strings.Contains(pairtest.ReadText(f.GetPath(nodeB, "vhost/"+name+".log")), "not a bootable disk")
+		})
+	}
+	require.NotContains(t, pairtest.ReadText(f.GetPath(nodeB, "node.log")), "has lost its attachment")
 }

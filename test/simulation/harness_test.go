@@ -387,7 +387,6 @@ func (n *node) StopGuests() error { return nil }
 // StartGuests implements pair.Frontend.
 func (n *node) StartGuests() {}
 
-
 // ReportDivergences implements pair.Frontend.
 func (n *node) ReportDivergences(reports []divergence.Report) {
 	n.sim.traceReports(n.id, reports)

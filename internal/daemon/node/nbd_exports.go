@@ -64,6 +64,10 @@ func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err erro
 	if t.server, err = f.findServer(t.volumeName, isImporter && !t.client.IsVM()); err != nil {
 		return t, err
 	}
+	// Only release 0.4.0 has made such a process the owner, and its VM runs on. A failed import cannot be resumed.
+	if t.client.NeedsURI && (isImporter || t.client.PID != 0 && t.client.PID == t.server.registry.GetOwnerPID()) {
+		t.client.NeedsURI = false
+	}
 	if t.client.UsesQualifiedName && requestedName != t.server.registry.GetQualifiedName() {
 		return t, nbd.UnknownExportError(fmt.Sprintf("volume %.70q does not exist: another volume now has its name", requestedName))
 	}

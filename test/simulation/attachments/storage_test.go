@@ -41,9 +41,9 @@ type exporter struct {
 	devices     map[uint64]*device
 }
 
-func (e *exporter) RemoveExport(string) error              { return nil }
-func (e *exporter) StopGuests() error                      { return nil }
-func (e *exporter) StartGuests()                           {}
+func (e *exporter) RemoveExport(string) error { return nil }
+func (e *exporter) StopGuests() error         { return nil }
+func (e *exporter) StartGuests()              {}
 
 func (e *exporter) ReportDivergences(reports []divergence.Report) {
 	e.node.sim.Tracef("%s: divergences %+v", e.node.id, reports)
