@@ -2,6 +2,7 @@ package attach_test
 
 import (
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -45,6 +46,7 @@ func TestUpgradeKeepsRestoredVMsRunningAndStaleClientsFenced(t *testing.T) {
 	vhostVM.StartSave(options.SavePath)
 	vhostVM.FinishSave()
 	vhostVM = qemuvm.Start(t, options)
+	f.WaitUntil("the VM runs", func() bool { return strings.Contains(vhostVM.RunMonitorCommand("info status"), "running") })
 	f.requireGuestWrites(vhostVM, 'x')
 
 	arguments := append(f.listNBDVMArguments("vm01"), "-monitor", "stdio")

@@ -47,6 +47,7 @@ func (s *volumeServer) acquireGrant(ctx context.Context, identity holder.Identit
 	g, done := &grant{tokens: s.tokens, identity: identity}, make(chan error, 1)
 	go func() {
 		done <- s.tokens.run(context.Background(), func(t *task.Task) (err error) {
+			s.tokens.refreshProcesses(s.id)
 			if uri.IsZero() {
 				g.session, err = s.tokens.registry.Attach(t, identity, s.id)
 			} else {
@@ -86,6 +87,10 @@ func (s *volumeServer) acquireVhostGrant(ctx context.Context, client attachment.
 	return g, nil
 }
 
+func (s *volumeServer) releaseVhostGrant(client attachment.Client) {
+	s.tokens.call(func(*task.Task) { s.tokens.registry.Detach(holder.Process(client.Process), s.id) })
+}
+
 func (g *grant) GetDevice() block.Device { return g.device }
 
 func (g *grant) Claim(ctx context.Context) (int64, error) {
@@ -108,6 +113,7 @@ func (s *service) AttachVolume(ctx context.Context, name string) (string, error)
 		return "", err
 	}
 	uri, err := runForResult(ctx, s.pair, func(t *task.Task) (block.Token, error) {
+		s.frontend.tokens.refreshProcesses(server.id)
 		return s.frontend.tokens.registry.CreateURI(t, server.id)
 	})
 	return fmt.Sprintf("%s%s%x", name, attachment.TokenSeparator, uri[:]), err

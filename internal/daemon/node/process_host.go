@@ -36,7 +36,13 @@ func (h processHost) IsRunning(process holder.Process) bool {
 	if readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); readyCount <= 0 {
 		return true
 	}
-	_ = unix.Close(fd)
-	delete(h.pidFDs, process)
+	h.closePIDFD(process)
 	return false
+}
+
+func (h processHost) closePIDFD(process holder.Process) {
+	if fd, isOpen := h.pidFDs[process]; isOpen {
+		_ = unix.Close(fd)
+		delete(h.pidFDs, process)
+	}
 }

@@ -24,6 +24,7 @@ type tokens struct {
 	pair     *pair.Pair
 	endpoint *forward.Endpoint
 	registry *holder.Registry
+	host     processHost
 	volumes  map[uint64]routedVolume
 }
 
@@ -41,7 +42,7 @@ func (k *tokens) newPair(options pair.Options, volatileDirectory string) (*pair.
 		return nil, err
 	}
 	scheduler := task.NewScheduler(options.Executor)
-	k.volumes = map[uint64]routedVolume{}
+	k.volumes, k.host = map[uint64]routedVolume{}, newProcessHost()
 	k.endpoint = forward.NewEndpoint(forward.Options{
 		Options: token.Options{
 			Self: options.Self, Scheduler: scheduler, TakeoverTimeout: options.TakeoverTimeout, Logger: options.Logger,
@@ -51,7 +52,7 @@ func (k *tokens) newPair(options pair.Options, volatileDirectory string) (*pair.
 		AreGuestsSuspended: func() bool { return false },
 	})
 	k.registry, err = holder.Open(holder.Options{
-		Scheduler: scheduler, Primary: k.endpoint, Host: newProcessHost(), Volatile: options.Volatile, Random: rand.Reader,
+		Scheduler: scheduler, Primary: k.endpoint, Host: k.host, Volatile: options.Volatile, Random: rand.Reader,
 		PeerTimeout: options.PeerTimeout, IOHoldTimeout: options.IOHoldTimeout, CheckInterval: time.Minute,
 		Logger: options.Logger,
 	})
@@ -79,6 +80,14 @@ func listStartedVMs(volatileDirectory string) (vms []holder.Identity) {
 		}
 	}
 	return vms
+}
+
+// refreshProcesses makes the volume's clients count as exited no later than in package attachment.
+// That reads the state of the main thread, while a pidfd waits for all threads.
+func (k *tokens) refreshProcesses(volumeID uint64) {
+	for _, process := range k.registry.ListProcesses(volumeID) {
+		k.host.closePIDFD(process)
+	}
 }
 
 // run returns the error of ctx if that ends before body, which then runs on.

@@ -68,7 +68,7 @@ func (s *volumeServer) createSockets(f *frontend, logger *slog.Logger) (err erro
 		Path: path, QualifiedPath: f.config.VhostSocketPath(qualifiedName), Loop: s.loop, Device: s.device,
 		Barrier: &s.barrier, Serial: s.volume.Serial, Registry: s.registry, Store: f.connections, Logger: logger,
 		CheckUser:    func(userID int) error { return f.checkAccess(userID, true, name) },
-		AcquireGrant: s.acquireVhostGrant,
+		AcquireGrant: s.acquireVhostGrant, ReleaseGrant: s.releaseVhostGrant,
 		CheckReady: func() error {
 			_, err := f.findServer(name, false)
 			return err

@@ -167,7 +167,40 @@ func (r *Registry) Attach(t *task.Task, identity Identity, volumeID uint64) (*Se
 			return nil, err
 		}
 	}
+	if c.Kind == PlainTool {
+		c, g = r.mergePlainTool(c, g)
+	}
 	return r.newSession(c, g), nil
+}
+
+// mergePlainTool returns an earlier tool with the same grant if there is one, so that connections need no room.
+func (r *Registry) mergePlainTool(c *client, g *grant) (*client, *grant) {
+	for _, other := range r.clients {
+		shared := other.findGrant(g.VolumeID)
+		isConnectedTool := other.Kind == PlainTool && shared != nil && shared.sessionCount > 0
+		if isConnectedTool && shared.State == g.State && (g.State == refused || shared.Token == g.Token) {
+			r.removeGrant(c, g)
+			return other, shared
+		}
+	}
+	return c, g
+}
+
+// Detach ends the attachment of a VM that has closed the volume while it had no Session.
+func (r *Registry) Detach(process Process, volumeID uint64) {
+	if c := r.findClient(process); c != nil && c.findGrant(volumeID) != nil {
+		r.newSession(c, c.findGrant(volumeID)).Close(true)
+	}
+}
+
+// ListProcesses returns the known processes of the volume's clients.
+func (r *Registry) ListProcesses(volumeID uint64) (processes []Process) {
+	for _, c := range r.clients {
+		if c.hasProcess() && c.findGrant(volumeID) != nil {
+			processes = append(processes, c.Process)
+		}
+	}
+	return processes
 }
 
 func (r *Registry) addGrant(t *task.Task, c *client, volumeID uint64) (*grant, error) {
@@ -209,7 +242,7 @@ func (r *Registry) openGrant(t *task.Task, c *client, g *grant) error {
 	case err == nil:
 		g.Token = granted[0].Token
 		r.holdGrants(c, g)
-	case op == token.OpenTool && isRefusal(err):
+	case op == token.OpenTool && (isRefusal(err) || errors.Is(err, block.ErrUnavailable)): // Reads may still work.
 		g.setState(refused)
 		return nil
 	}

@@ -49,7 +49,7 @@ func (s *Session) Close(hasDetached bool) {
 		s.registry.storeRecord()
 	}
 	isUnused := hasDetached && g.sessionCount == 0 && g.OpenCount == 0
-	if c.Kind == PlainTool || c.hasProcess() && isUnused && !c.isLostVM() {
+	if c.Kind == PlainTool && g.sessionCount == 0 || c.hasProcess() && isUnused && !c.isLostVM() {
 		s.registry.removeGrant(c, g)
 	}
 }

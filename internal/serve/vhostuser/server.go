@@ -58,6 +58,8 @@ type Options struct {
 	Registry *attachment.Registry
 	// AcquireGrant, if not nil, is called once Registry has admitted a front end. Its error ends the connection.
 	AcquireGrant func(ctx context.Context, client attachment.Client) (Grant, error)
+	// ReleaseGrant, if not nil, is called if the owner detaches before this connection has acquired its Grant.
+	ReleaseGrant func(client attachment.Client)
 	// CheckUser, if not nil, is called first for each new connection, and its error refuses it.
 	CheckUser func(userID int) error
 	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
@@ -268,6 +270,8 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 		hasDetached := isClosedByPeer && !s.isSuspended.Load()
 		if c.grant != nil {
 			c.grant.Close(hasDetached)
+		} else if hasDetached && session.IsGranted() && s.options.ReleaseGrant != nil {
+			s.options.ReleaseGrant(client)
 		}
 		session.Close(hasDetached)
 		if isClosedByPeer || errors.Is(cause, context.Canceled) {
