@@ -2,7 +2,6 @@ package attach_test
 
 import (
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -39,14 +38,15 @@ func TestUpgradeKeepsRestoredVMsRunningAndStaleClientsFenced(t *testing.T) {
 	f.MakePrimary(nodeB)
 	f.MakePrimary(nodeA)
 
-	options := qemuvm.Options{Socket: f.GetPath(nodeA, "vhost/vm00.sock"), IsMigratable: true, Script: patternScript}
+	options := qemuvm.Options{Socket: f.GetPath(nodeA, "vhost/vm00.sock"), IsMigratable: true}
+	options.Script = "while sleep 1; do echo running; done &" + patternScript
 	vhostVM := qemuvm.Start(t, options)
 	vhostVM.WaitForLine("ready")
 	options.SavePath = filepath.Join(t.TempDir(), "vhost")
 	vhostVM.StartSave(options.SavePath)
 	vhostVM.FinishSave()
 	vhostVM = qemuvm.Start(t, options)
-	f.WaitUntil("the VM runs", func() bool { return strings.Contains(vhostVM.RunMonitorCommand("info status"), "running") })
+	vhostVM.WaitForLine("running")
 	f.requireGuestWrites(vhostVM, 'x')
 
 	arguments := append(f.listNBDVMArguments("vm01"), "-monitor", "stdio")

@@ -114,7 +114,7 @@ func (s *volumeServer) openNBD(client attachment.Client, uri block.Token, isQuer
 		session.Close(true)
 		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
 	}
-	opened.Device = granted.GetDevice()
+	opened.ClientDevice = granted.GetDevice()
 	opened.IsWritable = func() bool { return session.IsGranted() && granted.session.IsWritable() }
 	opened.Release = func(hasDetached bool) {
 		granted.Close(hasDetached)
