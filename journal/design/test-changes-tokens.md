@@ -8,4 +8,3 @@
 | The tests of saved VMs in `test/attach` | QEMU gets the `dbus-vmstate` object. The refusal has another text, and nothing waits for a history | A restore without the object is refused |
 | `TestQEMUBehindAProxyIsFencedByAFailover`, `TestCopyBehindAProxyDoesNotContinueWithALaterSnapshot` | The client gets its name from `volume attach`, or from the refusal | The same |
 | `TestQEMUBehindAProxyIsFencedAfterTheLossOfItsNodesDisk` | The same. The case of a client that has exited is gone | A new client needs a new URI in either case |
-| `TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode` | The backup is that of a stopped node | Reads fail on a promoted backup of a running one |

@@ -20,8 +20,8 @@ const backgroundLinkParallelism = 2
 type loops struct {
 	// linkExecutors has one element for each connection of a link.
 	linkExecutors []eventloop.Executor
-	// volumeSchedulers holds every loop that a volume has used, and freeSchedulers those that nothing uses now.
-	volumeSchedulers, freeSchedulers []*task.Scheduler
+	// schedulers holds every loop that the log or a volume has used, and freeSchedulers those that nothing uses now.
+	schedulers, freeSchedulers []*task.Scheduler
 	// volumeLoops holds the others, by volume ID.
 	volumeLoops map[uint64]*volumeLoop
 }
@@ -31,13 +31,18 @@ type volumeLoop struct {
 	userCount int
 }
 
+func (p *Pair) createScheduler() *task.Scheduler {
+	created := task.NewScheduler(p.options.NewExecutor())
+	p.schedulers = append(p.schedulers, created)
+	return created
+}
+
 // AcquireVolumeLoop returns the loop of the volume with id, until ReleaseVolumeLoop. It is the same in both roles,
 // and whether or not the volume is open. Each volume has its own, so that none waits for another's disk.
 func (p *Pair) AcquireVolumeLoop(id uint64) *task.Scheduler {
 	if p.volumeLoops[id] == nil {
 		if len(p.freeSchedulers) == 0 {
-			created := task.NewScheduler(p.options.NewExecutor())
-			p.volumeSchedulers, p.freeSchedulers = append(p.volumeSchedulers, created), []*task.Scheduler{created}
+			p.freeSchedulers = append(p.freeSchedulers, p.createScheduler())
 		}
 		p.volumeLoops[id], p.freeSchedulers = &volumeLoop{scheduler: p.freeSchedulers[0]}, p.freeSchedulers[1:]
 	}
