@@ -126,3 +126,47 @@ func TestVMsOfTheHookAreSavedAndRestoredOnTheOtherNode(t *testing.T) {
 	}
 	require.NotContains(t, pairtest.ReadText(f.GetPath(nodeB, "node.log")), "has lost its attachment")
 }
+
+func TestRestoredGuestSeesAResizeDuringItsPauseAfterOtherVMsHaveStopped(t *testing.T) {
+	f := startFixture(t)
+	options := qemuvm.Options{Socket: f.GetPath(nodeA, "vhost/vm00.sock"), VMStatePath: f.GetPath(nodeA, "vmstate.sock"), IsMigratable: true}
+	options.Script = "while sleep 0.1; do echo size=$(blockdev --getsize64 /dev/vda); done"
+	vm, savePath := qemuvm.Start(t, options), filepath.Join(t.TempDir(), "saved")
+	vm.WaitForLine("size=16777216")
+	vm.RunMonitorCommand("stop")
+	f.RunCommand(nodeA, 0, "volume", "resize", "vm00", "--size", "32M")
+	f.restartPrimary(syscall.SIGTERM)
+	vm.StartSave(savePath)
+	vm.FinishSave()
+
+	vm = qemuvm.Start(t, options)
+	vm.WaitForLine("size=33554432")
+	for range 70 {
+		vm.RunMonitorCommand("stop")
+		vm.RunMonitorCommand("cont")
+	}
+	vm.Kill()
+
+	options.SavePath = savePath
+	vm = qemuvm.Start(t, options)
+	f.WaitUntil("the guest sees the new size", func() bool {
+		if len(vm.Lines()) == 0 && vm.HasMonitor() {
+			vm.RunMonitorCommand("cont")
+		}
+		return slices.Contains(vm.Lines(), "size=33554432")
+	})
+}
+
+func TestAcceptedLossMakesASaveStale(t *testing.T) {
+	f := startFixture(t)
+	f.writePattern(nodeA, 7)
+	arguments := append(f.listNBDVMArguments("vm00"), "-object", vmstate.FormatObject(f.GetPath(nodeA, "vmstate.sock")))
+	f.runTool("qemu-io", "-f", "raw", "-c", "write -P 7 1M 4k", f.formatURI(nodeA, "vm00"))
+	savePath := f.saveVM(f.startInterpreter("(qemu) ", "qemu-system-x86_64", append(arguments, "-monitor", "stdio")...))
+	for _, node := range pairtest.Nodes {
+		f.WriteImage(f.GetImagePath(node, "vm00"), 1<<20, pairtest.GenerateData(1, 4096))
+	}
+	f.RunScan(nodeA, 1, "verify", "run")
+	f.RunCommand(nodeA, 0, "repair", "--source", "a", "vm00", "--offset", "1M", "--length", "4K", "--accept-loss")
+	f.requireVMFailsToStart(append(arguments, "-incoming", "exec:cat "+savePath), staleSaveText)
+}

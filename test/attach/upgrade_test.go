@@ -56,7 +56,7 @@ func TestUpgradeKeepsRestoredVMsRunningAndStaleClientsFenced(t *testing.T) {
 
 	f.upgradeRunningPair()
 	require.NoDirExists(t, f.GetPath(nodeA, "metadata/clients"))
-	f.requireVMFailsToStart(f.listNBDVMArguments("vm01"), "Permission denied")
+	f.requireVMFailsToStart(f.listNBDVMArguments("vm01"), "read-only")
 	for _, character := range "yz" {
 		f.requireGuestWrites(vhostVM, character)
 		require.True(t, nbdVM.tryCommand(`qemu-io disk "write 0 4k"`, writeSuccessText))

@@ -234,6 +234,12 @@ func (vm *VM) RunMonitorCommand(commandLine string) string {
 	}
 }
 
+// HasMonitor reports that QEMU has started far enough for RunMonitorCommand.
+func (vm *VM) HasMonitor() bool {
+	monitor, err := net.Dial("unix", vm.monitorPath)
+	return err == nil && monitor.Close() == nil
+}
+
 // SendSignal signals the QEMU process.
 func (vm *VM) SendSignal(signal syscall.Signal) { require.NoError(vm.t, vm.process.Signal(signal)) }
 

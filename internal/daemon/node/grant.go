@@ -38,13 +38,15 @@ type grant struct {
 	identity holder.Identity
 	session  *holder.Session
 	device   block.Device
+	// needsLoad means that a restored client must have shown its save IDs.
+	needsLoad bool
 }
 
 // acquireGrant uses uri unless that is zero.
 func (s *volumeServer) acquireGrant(ctx context.Context, identity holder.Identity, uri block.Token) (*grant, error) {
 	isRestoreAllowed := s.allowsRestore.Swap(false)
 	identity.IsIncoming = identity.IsIncoming && !isRestoreAllowed
-	g, done := &grant{tokens: s.tokens, identity: identity}, make(chan error, 1)
+	g, done := &grant{tokens: s.tokens, identity: identity, needsLoad: !isRestoreAllowed}, make(chan error, 1)
 	go func() {
 		done <- s.tokens.run(context.Background(), func(t *task.Task) (err error) {
 			s.tokens.refreshProcesses(s.id)
@@ -84,6 +86,7 @@ func (s *volumeServer) acquireVhostGrant(ctx context.Context, client attachment.
 		g.Close(true)
 		return nil, block.ErrFenced
 	}
+	g.needsLoad = g.needsLoad && (client.IsHypervisor || client.PID == 0)
 	return g, nil
 }
 
@@ -93,14 +96,25 @@ func (s *volumeServer) releaseVhostGrant(client attachment.Client) {
 
 func (g *grant) GetDevice() block.Device { return g.device }
 
-func (g *grant) Claim(ctx context.Context) (int64, error) {
-	if g.identity.Kind != holder.VM {
-		return 0, nil
-	}
+// Claim uses isRestored for a VM whose -incoming the node cannot see.
+func (g *grant) Claim(ctx context.Context, isRestored bool) (int64, error) {
 	return runForResult(ctx, g.tokens.pair, func(t *task.Task) (int64, error) {
-		err := g.tokens.registry.Claim(t, g.identity.Process)
-		return g.session.TakeSavedSize(), err
+		if g.identity.Kind == holder.VM {
+			if err := g.tokens.registry.Claim(t, g.identity.Process); err != nil {
+				return 0, err
+			}
+		}
+		savedSize := g.session.TakeSavedSize()
+		if isRestored && g.needsLoad && savedSize == 0 {
+			g.session.Fence(holder.ErrNotLoaded)
+			return 0, holder.ErrNotLoaded
+		}
+		return savedSize, nil
 	})
+}
+
+func (g *grant) RecordGuestSize(size int64) {
+	g.tokens.call(func(*task.Task) { g.session.RecordGuestSize(size) })
 }
 
 func (g *grant) Close(hasDetached bool) {

@@ -254,6 +254,13 @@ func (s VhostSession) Resume(stamp Stamp) error {
 	return nil
 }
 
+// IsStarting reports that the volume's VM has never started a queue.
+func (s VhostSession) IsStarting() bool {
+	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
+	return s.registry.record.IsStarting
+}
+
 // GetStamp returns the stamp of a session that IsGranted.
 func (s VhostSession) GetStamp() Stamp {
 	s.registry.mutex.Lock()

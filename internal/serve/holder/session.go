@@ -39,6 +39,17 @@ func (s *Session) TakeSavedSize() (size int64) {
 	return size
 }
 
+// Fence ends the client's attachments because of reason.
+func (s *Session) Fence(reason error) { s.registry.loseGrant(s.client, s.grant, reason) }
+
+// RecordGuestSize follows each read of the capacity. A paused guest does not learn of a resize.
+func (s *Session) RecordGuestSize(size int64) {
+	if s.grant.GuestSize != size {
+		s.grant.GuestSize = size
+		s.registry.storeRecord()
+	}
+}
+
 // Close follows the connection's last request. hasDetached means that the client has ended the connection by request,
 // and so does not reconnect. Otherwise its attachment lasts until its process exits.
 func (s *Session) Close(hasDetached bool) {

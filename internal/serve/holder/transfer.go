@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -67,7 +68,7 @@ func (r *Registry) PrepareTransfer(t *task.Task, process Process) error {
 		r.loseGrant(c, grants[0], err)
 	}
 	for index, result := range stored {
-		grants[index].SaveID, grants[index].Size = result.SaveID, result.Size
+		grants[index].SaveID, grants[index].Size = result.SaveID, cmp.Or(grants[index].GuestSize, result.Size)
 	}
 	r.storeRecord()
 	return err
@@ -111,7 +112,7 @@ func (r *Registry) Load(t *task.Task, identity Identity, data []byte) error {
 		r.loseGrant(c, grants[0], err)
 	case err == nil:
 		for index, g := range grants {
-			g.Grant = proofs[index]
+			g.Grant, g.GuestSize = proofs[index], proofs[index].Size
 		}
 		c.IsIncoming = false
 		setStates(grants, loaded)

@@ -93,7 +93,7 @@ func (c *connection) setVringKick(m *message) error {
 	if err := c.requireGrant(); err != nil {
 		return err
 	}
-	if err := c.claimVolume(); err != nil {
+	if err := c.claimVolume(index); err != nil {
 		return err
 	}
 	c.session.SetDiskRunning(true)

@@ -13,7 +13,10 @@ type Grant interface {
 	// GetDevice returns Options.Device as this front end uses it.
 	GetDevice() block.Device
 	// Claim precedes each start of a queue. After a restore it returns the capacity that the guest knows, and else 0.
-	Claim(ctx context.Context) (savedSize int64, err error)
+	// isRestored means that the front end starts its first queue at another index than a boot would.
+	Claim(ctx context.Context, isRestored bool) (savedSize int64, err error)
+	// RecordGuestSize follows each read of the capacity.
+	RecordGuestSize(size int64)
 	// Close follows the last request. hasDetached means that the front end has closed the connection.
 	Close(hasDetached bool)
 }
@@ -46,11 +49,15 @@ func (c *connection) acquireGrant() (err error) {
 }
 
 // claimVolume refuses the queue of a restored VM whose volume has changed since its save.
-func (c *connection) claimVolume() error {
+func (c *connection) claimVolume(index uint32) error {
 	if c.grant == nil {
 		return nil
 	}
-	savedSize, err := c.grant.Claim(c.ctx)
+	var baseIndex uint16
+	if err := c.callOnQueue(index, func(q *queue) error { baseIndex = q.config.BaseIndex; return nil }); err != nil {
+		return err
+	}
+	savedSize, err := c.grant.Claim(c.ctx, baseIndex != 0 && c.session.IsStarting())
 	if savedSize != 0 {
 		c.device.loop.Call(func() {
 			c.device.reportedSize, c.device.savedSize = 0, savedSize
