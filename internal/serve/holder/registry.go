@@ -336,7 +336,7 @@ func (r *Registry) AdmitSnapshotReader(identity Identity, exportName, snapshotID
 	case c.Snapshots[exportName] == snapshotID:
 		return nil
 	case c.Snapshots[exportName] != "":
-		return fmt.Errorf("process %d has read an earlier snapshot %s: restart it", c.Process.PID, exportName)
+		return fmt.Errorf("process %d has read an earlier snapshot called %s: restart it", c.Process.PID, exportName)
 	case !r.hasRoom() || len(exportName) > maxNameLength:
 		return ErrNoRoom
 	case c.Snapshots == nil:
