@@ -93,6 +93,8 @@ type damage struct {
 	needsReport bool
 	// isReplacement means that the whole image was replaced while its node was stopped.
 	isReplacement bool
+	// wasOpen means that the block had an open write at the time.
+	wasOpen bool
 	// isExcused means that the node cannot know the difference between content and its earlier copy.
 	isExcused bool
 }
@@ -196,7 +198,9 @@ func (o *oracle) update(b *blockState) {
 		b.mayBeBad = true
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 	}
-	if b.mayBeBad && (isOpen || !o.isIntact(nodeA, b) && !o.isIntact(nodeB, b)) {
+	// Only a listed node's metadata can show that the excluded one has missed no write.
+	hasDirtySet := o.hasListedNode(func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) })
+	if b.mayBeBad && (isOpen || !hasDirtySet || !o.isIntact(nodeA, b) && !o.isIntact(nodeB, b)) {
 		b.lostAt = o.g.Now()
 	}
 	if isOpen && !o.hasListedNode(func(id block.NodeID) bool { return o.isIntact(id, b) }) {
