@@ -47,7 +47,7 @@ func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation admin.Opera
 		return admin.ScanResult{}, err
 	}
 	if begin := p.options.BeginContentChange; begin != nil && spec.AcceptsLoss && !spec.DryRun && p.machine.IsPrimary() {
-		end, err := begin(t, spec.Scope.Volume)
+		end, err := begin(t, spec.Volume)
 		if err != nil {
 			return admin.ScanResult{}, fmt.Errorf("invalidate the saved VMs: %w", err)
 		}
