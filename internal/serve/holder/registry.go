@@ -335,7 +335,7 @@ func (r *Registry) AdmitSnapshotReader(identity Identity, exportName, snapshotID
 		return err
 	case c.Snapshots[exportName] == snapshotID:
 		return nil
-	case c.Snapshots[exportName] != "":
+	case c.Snapshots[exportName] != "" && !faultpoint.IsActive("reconnect-to-later-snapshot"):
 		return fmt.Errorf("process %d has read an earlier snapshot called %s: restart it", c.Process.PID, exportName)
 	case !r.hasRoom() || len(exportName) > maxNameLength:
 		return ErrNoRoom
