@@ -95,7 +95,7 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 		if w.offset <= b.index*block.Size && (b.index+1)*block.Size <= w.offset+w.length && w.startedAt > b.lostAt {
 			b.lostAt, b.mayBeBad = 0, false
 		}
-		if w.isDegraded || w.isFlushed {
+		if w.isDegraded { // FUA closes nothing in sync.
 			b.closeWrites(func(other *write) bool { return other == w || other.getEndTime() < w.startedAt })
 		}
 		o.update(b)
@@ -235,7 +235,7 @@ func (o *oracle) recordDamage(id block.NodeID) (damages []*damage) {
 
 func (o *oracle) addDamage(id block.NodeID, b *blockState) *damage {
 	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), previous: b.copies[id].damage, wasOpen: len(b.open) > 0}
-	d.isExcused = o.hasLostMetadataOf(id, b.volume)
+	d.isExcused = o.hasLostMetadataOf(id, b.volume) || d.wasOpen && !o.g.isRunning(id)
 	b.copies[id].content, b.copies[id].damage, b.damages = d.content, d, append(b.damages, d)
 	b.allowCause(divergence.ChecksumMismatch, id)
 	return d
