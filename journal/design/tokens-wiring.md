@@ -32,7 +32,7 @@ The simulation had passed with each of these.
 
 | Fault | Fix |
 |---|---|
-| Each NBD connection had its own device, and the server bounds memory by device. So stalled clients had no common bound | `Export.ClientDevice` |
+| Each NBD connection had its own device, and the server bounds memory by device. So stalled clients had no common bound | `Export.ClientDevice`. Connections then share their requests, so `Release` clears the token |
 | The record was full after about 2,000 connections of tools | Plain tools with one token share an entry |
 | A tool that joined a token waited for the started writes of the others | A call that changes nothing does not lock the gate |
 | No tool could read while writes were refused | It gets a read-only export once the store fails. It still waits for that, up to `io_hold_timeout` |

@@ -163,8 +163,9 @@ func (d *Device) Submit(request *block.Request) {
 	}
 }
 
-// Release implements block.Device.
+// Release implements block.Device. It clears the token, because a client without a Device may reuse request.
 func (d *Device) Release(request *block.Request) {
+	request.Token = block.Token{}
 	if request.DeviceState != d {
 		d.backend.Release(request)
 		return
