@@ -46,7 +46,7 @@ The simulation had passed with each of these.
 - A VM that arrives with `-incoming` from other storage needs `volume allow-restore` too.
 - No AppArmor or SELinux policy was tried, nor libvirt with a real node: the hook's test uses the real D-Bus server with a recording handler.
 - The recovery model does not have the entry. Only a table test covers `join-keeps-own-attachment`.
-- A save whose vhost-user connection ended without a clean stop is not refused.
+- A save whose vhost-user connection ended without a clean stop is not refused ([L261](../bugs/L261-save-after-unclean-queue-stop.md)).
 
 ## Remaining steps for forwarding and migration
 
