@@ -23,7 +23,6 @@ type Volume struct {
 	Serial   string
 	Executor eventloop.Executor
 	Device   block.Device
-	Store    block.AttachmentStore
 	Size     int64
 	Limits   admin.Limits
 }

@@ -5,9 +5,3 @@ func (p *Pair) IsServing() bool {
 	now := p.Now()
 	return p.policy.Serve && now < p.machine.GetLeaseExpiry(now)
 }
-
-func (p *Pair) notePeerContact() {
-	if p.options.OnPeerContact != nil {
-		p.options.OnPeerContact()
-	}
-}

@@ -29,8 +29,6 @@ const (
 	methodListDivergences    = "list-divergences"
 	methodRepair             = "repair"
 	methodAcknowledge        = "acknowledge"
-	methodAttachVolume       = "attach-volume"
-	methodAllowRestore       = "allow-restore"
 	methodStartVM            = "start-vm"
 	methodExpectVMStop       = "expect-vm-stop"
 	methodSwitchover         = "switchover"
@@ -69,7 +67,7 @@ type importArguments struct {
 	ID uint64 `json:"id,string"`
 }
 
-type nameArguments struct {
+type vmArguments struct {
 	Name string `json:"name"`
 }
 

@@ -79,7 +79,7 @@ func (p *primary) startWaiting() {
 	for p.waiting.Len() > 0 && !p.isRestarting && !p.isPreparing {
 		v, op := p.volume, p.waiting.Peek()
 		if v.isAborted(op) {
-			v.complete(p.waiting.Pop(), v.getRefusal())
+			v.complete(p.waiting.Pop(), block.ErrUnavailable)
 			continue
 		}
 		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !faultpoint.IsActive("no-epoch-wait") {
@@ -89,7 +89,7 @@ func (p *primary) startWaiting() {
 			v.complete(p.waiting.Pop(), block.ErrIO)
 			continue
 		}
-		if op.header.Type != wire.Flush && !v.Replica.HasRoom() || !op.isFlush() && v.needsDecision(op) {
+		if !op.isFlush() && (!v.Replica.HasRoom() || v.needsDecision(op)) {
 			p.isPreparing = true
 			v.startActiveTask(p.prepareWaiting)
 			break
@@ -149,10 +149,6 @@ func (p *primary) startAttempt(op *operation) {
 	p.attemptCount++
 	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
 	p.started = append(p.started, op)
-	payload := op.data
-	if op.attachment != nil {
-		payload = v.appendAttachment(op)
-	}
 	if op.isFlush() {
 		p.startSync(op)
 	} else {
@@ -165,7 +161,7 @@ func (p *primary) startAttempt(op *operation) {
 		op.write.Apply()
 	}
 	if op.isMirrored {
-		v.caller.start(&op.call, &op.header, op.getSums(), payload)
+		v.caller.start(&op.call, &op.header, op.getSums(), op.data)
 	} else {
 		op.call.isDone, op.call.status = true, wire.StatusOK
 	}

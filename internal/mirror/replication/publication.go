@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/storage/wal"
 )
@@ -18,7 +19,7 @@ func (v *Volume) awaitPublication(op *operation) {
 	isPublished := wal.Offset(v.shared.PublishedOffset.Load()) >= op.logEnd
 	switch {
 	case v.isAborted(op):
-		op.err = v.getRefusal()
+		op.err = block.ErrUnavailable
 		v.resolveReports(op)
 	case v.policy.PublishesFlushes && !isPublished:
 		v.shared.RequestPublication(func() { v.Post(func() { v.awaitPublication(op) }) })
