@@ -1,8 +1,8 @@
 # Wiring tokens into the daemon
 
-[Tokens](tokens.md) and [forwarding](forwarding.md) need a store in the log of format 5, and front ends that use them. The branch `tokens-wiring` has a first version of both. It is not merged.
+[Tokens](tokens.md) and [forwarding](forwarding.md) need a store in the log of format 5, and front ends that use them. Commit 9d1a2e85 has both, and closes the known issues of saved and proxied VMs. It was merged, and withdrawn in b3dcdcfd, because the whole test suite has not run on it. `git revert b3dcdcfd` brings it back, with a later version of this page. The rest of this page describes its first version.
 
-## What the branch has
+## What the first version has
 
 | Part | How |
 |---|---|
