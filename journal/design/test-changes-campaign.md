@@ -5,7 +5,7 @@
 | The campaign and `test/history` | Stricter. A power loss of both nodes excuses no acknowledged write, and `judge --both-lost-power` is gone. It may tear only blocks with an unacknowledged write | Every acknowledged write is durable |
 | Three unit tests of those excuses | Deleted or reduced to the remaining rule | The excuses are gone |
 | The planted faults `dropped-dirty-bit`, `no-degraded-sync` and `skip-peer-sync` | Replaced by `sole-write-not-dirty` and `image-write-not-durable`. The campaign found both, and the six that are unchanged | Their code is gone, or no longer carries data |
-| The planted fault `no-epoch-wait` | Removed after 45 faults without a violation | The writes before a flush are durable at their acknowledgement, so no image shows the barrier. The simulator still tests it |
+| The planted fault `no-epoch-wait` | Removed after 45 faults without a violation | The writes before a flush are durable at their acknowledgement, so the campaign's images did not show the barrier. [Another load](promise-check-format-5.md) did. The simulator still tests it |
 | The planted fault `skip-image-check` | Removed. **The campaign does not find it,** in 45 faults with or without background verify. On e2607a65 it had not found it after 10 minutes either | Unknown. Any mismatch also marks an image as unchecked, which may hide it. A unit test fails with it |
 | The fault points of `storage/format4` and of its write path | Deleted with that code | |
 | `renewal-keeps-checkpoint`, `ignore-lease-checkpoint` | They now name unit tests of `membership` | Their simulator tests pass without the rule, presumably because the log's position exposes the same restores |

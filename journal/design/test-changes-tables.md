@@ -14,7 +14,7 @@ The oracle was rewritten from the promises, and has about 950 lines instead of 1
 | A read of an open block may fail for 2 s of a node's running time after one of its writes has failed, since its log may be unusable | Looser |
 | The excluded peer's copy of a block that it may have missed needs no report when it is overwritten | Looser |
 | Nor does a copy that was restored, or damaged on a stopped node, while its write was open | Looser |
-| A read error of the log at a start in sync counts as the loss of that log, even if it passes | Looser. Beside a second storage fault the pair then needs an operator |
+| A read error of the log at a start in sync counts as the loss of that log, even if it passes | Withdrawn. An independent reader showed that it could excuse a lost flushed write beside a restored peer |
 | A block may stay unreadable although the excluded node's copy is intact, if no listed node has kept its metadata | Looser: class 2 |
 | A FUA write in sync stays open until a flush, as designed. The first version of this oracle closed it | Looser |
 | A restored block that a sole node has reported may await its repair after the images are checked | Looser |

@@ -140,7 +140,7 @@ func checkArchive(t *testing.T, archivePath string) {
 	}
 	p.RunScan(nodeA, 1, "verify", "run") // It finds the lost block again, and must add no report.
 	for _, node := range pairtest.Nodes {
-		// The check of the image may report a block of the accepted region by itself. That report must have ended too.
+		// The check of the image may report a block of vm01, all of which is accepted, by itself. That report must have ended too.
 		require.ElementsMatch(t, reports, slices.DeleteFunc(listReports(p, node), func(line string) bool {
 			return format == 1 && strings.HasPrefix(line, "vm01 ") && strings.HasSuffix(line, " no-good-copy <nil> true")
 		}))

@@ -48,7 +48,7 @@ func (r *checkedRun) recoverPair() {
 		}
 	}
 	// During this wait a late swap may take effect, and list only the node that has since lost its evidence.
-	mayLookRestored := func(n nodeState) bool { return n.hasLostMetadata() }
+	mayLookRestored := func(n nodeState) bool { return n.hasLostMetadata() || n.metadataReadFailedAt > 0 } // An unreadable log counts as lost.
 	if slices.ContainsFunc(r.oracle.nodes[:], mayLookRestored) && !r.runUntilInSync(operatorDelay) {
 		// Without a confirmed record, nothing shows whether that node has served alone.
 		witness := r.Witness.GetSnapshot()

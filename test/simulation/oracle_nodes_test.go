@@ -80,11 +80,6 @@ func (o *oracle) noteError(id block.NodeID, path string, op *store.Op) {
 	switch isMetadata := strings.HasPrefix(path, metadataDirectory); {
 	case op.Kind == store.Read && isMetadata:
 		n.metadataReadFailedAt = o.g.Now()
-		if path == logPath && length == block.Size && !o.g.isExcluded(id.Peer()) { // A start cannot know that the error will pass.
-			wasLatent := n.damagedFiles[path]
-			o.noteMetadataDamage(id, 0, path)
-			n.damagedFiles[path] = wasLatent
-		}
 		o.noteFault()
 	case op.Kind == store.Read:
 		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
