@@ -76,7 +76,6 @@ linters:
             - twindisk/internal/control/admin
             - twindisk/internal/serve
             # Exceptions. Remove each with its last import, and add none.
-            - twindisk/internal/control/clienthistory
             - twindisk/internal/storage/checksum
         witness:
           files: ["**/internal/witness/**", "!$test"]

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
 	"twindisk/internal/serve/snapshot"
 )
 
@@ -92,10 +93,9 @@ func splitSnapshotArguments(arguments []string) (volumes []string, name string) 
 }
 
 func printSnapshots(cmd *cobra.Command, node localNode, snapshots []admin.Snapshot) error {
-	socket := strings.ReplaceAll((&url.URL{Path: node.config.NBDSocketPath()}).EscapedPath(), "&", "%26")
 	listed := []listedSnapshot{}
 	for _, next := range snapshots {
-		listed = append(listed, listedSnapshot{next, "nbd+unix:///" + next.GetExportName() + "?socket=" + socket})
+		listed = append(listed, listedSnapshot{next, formatNBDURI(node.config, next.GetExportName())})
 	}
 	if isJSON(cmd) {
 		return printJSON(cmd, map[string]any{"snapshots": listed})
@@ -121,4 +121,9 @@ func writeSnapshotRow(table io.Writer, snapshots []admin.Snapshot) {
 	if len(snapshots) > 0 {
 		fmt.Fprintf(table, "Snapshots:\t%d, which use %s of scratch space\n", len(snapshots), formatBytes(usedBytes))
 	}
+}
+
+func formatNBDURI(settings *config.Node, exportName string) string {
+	socket := strings.ReplaceAll((&url.URL{Path: settings.NBDSocketPath()}).EscapedPath(), "&", "%26")
+	return "nbd+unix:///" + exportName + "?socket=" + socket
 }

@@ -37,7 +37,7 @@ func newVolumeCommand() *cobra.Command {
 	return newGroupCommand("volume", "Manage the pair's volumes",
 		newVolumeCreateCommand(), newVolumeListCommand(), newVolumeResizeCommand(), newVolumeSetCommand(), newVolumeDeleteCommand(),
 		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeAcceptImageCommand(), newVolumeCompleteCommand(),
-		newVolumeXMLCommand(), newSnapshotCommand())
+		newVolumeXMLCommand(), newVolumeAttachCommand(), newVolumeAllowRestoreCommand(), newSnapshotCommand())
 }
 
 func newVolumeCreateCommand() *cobra.Command {
@@ -323,4 +323,36 @@ func completeVolumeName(cmd *cobra.Command, arguments []string, _ string) (names
 		}
 	}
 	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+func newVolumeAttachCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "attach NAME", Short: "Print a writable NBD URI for a client behind a proxy",
+		Long: "Print a writable NBD URI for a client behind a proxy. Earlier URIs of the volume\nstop working, and its NBD tools become read-only.",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		exportName, err := node.AttachVolume(cmd.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		uri := formatNBDURI(node.config, exportName)
+		return printResult(cmd, map[string]string{"uri": uri, "export_name": exportName}, "%s", uri)
+	})
+}
+
+func newVolumeAllowRestoreCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "allow-restore NAME...", Short: "Admit a VM that was saved without the dbus-vmstate object",
+		Long: "Admit a VM that was saved without the dbus-vmstate object. Name all its volumes, and\n" +
+			"restore it next. If a volume was written since the save, the guest will corrupt it.",
+		Args: cobra.MinimumNArgs(1), ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, names []string) error {
+		for _, name := range names {
+			if err := node.AllowRestore(cmd.Context(), name); err != nil {
+				return err
+			}
+		}
+		return printResult(cmd, map[string][]string{"volumes": names},
+			"The next client of %s may be a restored VM without save IDs.", strings.Join(names, ", "))
+	})
 }

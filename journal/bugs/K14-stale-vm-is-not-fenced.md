@@ -1,6 +1,6 @@
 # K14: a stale VM behind a proxy, or another vhost-user client, writes again
 
-**Suspected by** the model that designed [attachments](../design/attachments.md). **State:** fixed, but for the cases under "Left".
+**Suspected by** the model that designed [attachments](../design/attachments.md). **State:** fixed in 0.5.0.
 
 **How it showed.** A VM lost its volume in a switchover, and another client wrote to it. After a second switchover the stale VM reconnected, and overwrote that write.
 
@@ -29,4 +29,4 @@ a token there would fail the writes of each VM that a failover starts behind a p
 The marker's I/O first [blocked the node on a hung disk](S132-marker-file-blocks-node.md). That is fixed. [A hidden proxy](L153-hidden-proxy-is-not-fenced.md) is not covered either.
 A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a client behind a proxy writes only with the token of a URI, and a forced promotion ends every token. `TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). A client behind a proxy writes only with a token from `volume attach`, which the node keeps in its run directory, and which a forced promotion clears. Tests: `TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode` in `test/simulation/attachments`, and `TestQEMUBehindAProxyIsFencedAfterTheLossOfItsNodesDisk` in `test/attach`.

@@ -1,6 +1,6 @@
 # L151: a stale save is admitted if a later VM has issued as many requests
 
-**Found by** a model that tested the fixes on the clients' side. **State:** fixed, but for the cases under "Left".
+**Found by** a model that tested the fixes on the clients' side. **State:** fixed in 0.5.0.
 
 **How it showed.** A VM on vhost-user is saved, booted instead, and ended. The restored save then overwrites the second boot's block.
 
@@ -27,4 +27,4 @@ The expected failure is `L151-stale-save-has-equal-marker.py`.
 
 **Test.** `TestSavesAtEqualPositionsAreDistinguished` makes six saves at one position, more than the record keeps, and only the last is admitted.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save carries a save ID, and nothing compares positions. `TestSaveIsStaleAfterAVMWithTheSameRequests` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). Nothing compares positions: a save ID is random. Test: `TestSaveIsStaleAfterAVMWithTheSameRequests` in `test/simulation/attachments`.

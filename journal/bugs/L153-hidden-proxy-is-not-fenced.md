@@ -1,6 +1,6 @@
 # L153: with hidepid, a stale QEMU behind a proxy is not fenced
 
-**Found by** a model that tested the fixes on the clients' side. **State:** open.
+**Found by** a model that tested the fixes on the clients' side. **State:** fixed in 0.5.0.
 
 **How it shows.** The proxy has a process for each connection. After a switchover and back, the stale QEMU overwrites a later client's block.
 
@@ -14,4 +14,4 @@ The exit status, which a pidfd gives even for a hidden process, does not separat
 
 **Expected failure.** `L153-hidden-proxy-is-not-fenced.py` shows it. Without `hidepid`, the VM is fenced.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a client whose process is unknown writes only with the token of a URI. `TestVMBehindAProxyIsFencedWhateverItsProcess` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). A hidden process that negotiates as QEMU does writes only with a token from `volume attach`. Tests: `TestVMBehindAProxyIsFencedWhateverItsProcess` in `test/simulation/attachments`, and `TestHiddenProcessesWriteOnlyWithACurrentURI` in `test/attach`.

@@ -1,6 +1,6 @@
 # L237: a save on a cut-off primary never becomes stale
 
-**Found by** a model that tested the fixes for saved and proxied VMs. **State:** open for the case under "Left", and otherwise fixed.
+**Found by** a model that tested the fixes for saved and proxied VMs. **State:** fixed in 0.5.0.
 
 **How it showed.** A VM was saved on a primary that was cut off. The peer took over, and another VM wrote there. After a reboot, a rejoin and a switchover, the save was admitted and overwrote that write.
 
@@ -21,4 +21,4 @@ A model that tested the history of clients has shown that case with a hot-plugge
 
 **Expected failure.** `L237-first-stop-on-cut-off-primary.py`. Its control attaches the disk at the boot.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save ID is replicated before the save succeeds, and the peer's first write clears it. `TestSaveOnACutOffPrimaryIsNotRestoredOverThePeersWrites` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). A save must store its IDs, so it fails on a cut-off primary. Test: `TestSaveOnACutOffPrimaryIsNotRestoredOverThePeersWrites` in `test/simulation/attachments`.

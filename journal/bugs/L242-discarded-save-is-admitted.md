@@ -1,6 +1,6 @@
 # L242: a save from the branch that a rejoin discards is admitted
 
-**Found by** a model that tested the history of clients. **State:** open.
+**Found by** a model that tested the history of clients. **State:** fixed in 0.5.0.
 
 **How it shows.** Node b is promoted by force by mistake, and a VM writes there and is saved. The operator promotes a, and rejoins b with `--discard-local-writes`.
 The save is then admitted on a, although the volume no longer has the content that the guest knows, and the guest writes into the kept branch. One write on a before the restore makes it refused, if the witness was up at the promotions.
@@ -12,4 +12,4 @@ A stale mark is never cleared, so this would refuse valid saves. A fix must sele
 
 **Workaround.** Before `rejoin --discard-local-writes`, delete the saves that were made on that node since the promotion.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save ID is discarded with the writes of its history. `TestSaveOfADiscardedHistoryIsRefused` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). A forced promotion clears the save ID, and a rejoining node takes the primary's. Test: `TestSaveOfADiscardedHistoryIsRefused` in `test/simulation/attachments`.

@@ -1,6 +1,6 @@
 # L50: snapshot recreated during copy
 
-**Found by** a model that tested the manual's limits. **State:** fixed.
+**Found by** a model that tested the manual's limits. **State:** fixed in 0.5.0.
 
 **How it showed.** A snapshot was created again under its name while a tool with `reconnect-delay` copied it through a forwarded socket. The backup mixed both.
 
@@ -15,4 +15,4 @@ A later snapshot of that name refuses them, and the refusal gives a name with th
 
 **Left.** The list does not outlive a reboot of the node. A remote tool would have to wait through that and the next `create`.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a reader whose process is unknown must name the snapshot's ID. `TestCopyThroughAProxyDoesNotContinueWithALaterSnapshot` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). A reader whose process is unknown must name the snapshot's ID, so no list has to outlive a reboot. Tests: `TestCopyThroughAProxyDoesNotContinueWithALaterSnapshot` in `test/simulation/attachments`, and `TestCopyBehindAProxyDoesNotContinueWithALaterSnapshot` in `test/attach`.

@@ -1,6 +1,6 @@
 # L51: restore vm over changed volume
 
-**Found by** a model that tested the manual's limits. **State:** fixed on vhost-user, but for the cases under "Left".
+**Found by** a model that tested the manual's limits. **State:** fixed in 0.5.0.
 
 **How it showed.** A saved VM that was restored after another VM had written its volume overwrote those writes.
 
@@ -30,4 +30,4 @@ A save sends the flush and the `NBD_CMD_DISC` of any exit, NBD has no state that
 
 **Expected failure.** `L51-restored-nbd-vm.py` restores a Linux guest on NBD, which overwrites a later VM's block. On vhost-user it does not.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save carries a save ID, which the first write clears. `TestSaveIsStaleHoweverManyVMsHaveStoppedSince` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). A save carries each volume's save ID, on both protocols, and the first later write clears it in the log. A save without IDs is refused until `volume allow-restore`. Tests: `TestSaveIsStaleHoweverManyVMsHaveStoppedSince` in `test/simulation/attachments`; `TestSavedVMOnNBDIsRestoredOnlyOverItsOwnContent` and `TestHiddenVMIsRestoredOnlyWithSaveIDsOrPermission` in `test/attach`. Two cases became assumptions of the manual: a saved VM behind a proxy, and one that has neither the object nor a command line that the node sees.

@@ -18,3 +18,5 @@
 **Left.** A save that precedes the volume's latest 64 stops, or the upgrade, has no recorded capacity.
 A save also gets the wrong capacity if the same guest has booted since, has written nothing, and has stopped after as many requests: both stops then have the same positions and marker, and the later one decides.
 That case was found when the control of the first one failed. The expected failure `O31-old-save-misses-resize.py` shows all three.
+
+**With [tokens](../design/tokens.md).** The saved state carries the capacity that its guest knows. The first version carried the volume's, and so missed a resize during a pause, which this bug's script showed. `TestRestoredGuestSeesAResizeDuringItsPauseAfterOtherVMsHaveStopped` has the first two cases. The script keeps the third: a save without save IDs.

@@ -15,3 +15,5 @@ But a stopped QEMU exceeds any such timeout, so that was not built.
 If a flush never expired, it would wait without a limit, whatever the disk's `reconnect-delay`.
 
 **Test.** The expected failure `O50-nbd-disk-closed-during-long-downtime-stays-attached.py` in `test/knownbugs/scripts`.
+
+**With [tokens](../design/tokens.md).** This is unchanged, since the token too must stay with a process that may reconnect.

@@ -1,6 +1,6 @@
 # S174: writes that a rejoin discards make a valid save stale
 
-**Found by** a model that tested the history of clients. **State:** open. It is a regression of the fix for [L237](L237-save-on-cut-off-primary.md), which stays, since that bug lost data.
+**Found by** a model that tested the history of clients. **State:** fixed in 0.5.0.
 
 **How it shows.** The witness is down. Node b is promoted by force, and a VM writes there. The operator stops b and promotes a, where a VM boots and is saved. Node b rejoins with `--discard-local-writes`.
 Nothing has written since the save, but after a switchover or a reboot its restore is refused. It is admitted if b wrote nothing, or if the witness was up.
@@ -14,4 +14,4 @@ Nothing has written since the save, but after a switchover or a reboot its resto
 
 **Workaround.** Boot the VM instead of restoring it. After a wrong promotion, rejoin the peer before you save a VM.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a rejoin copies the promoted node's save IDs, and merges nothing. `TestDiscardedWritesRefuseNoValidSave` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). No term decides whether a save is valid, and a rejoining node takes the primary's save ID. Test: `TestDiscardedWritesRefuseNoValidSave` in `test/simulation/attachments`.

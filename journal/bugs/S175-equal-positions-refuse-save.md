@@ -1,6 +1,6 @@
 # S175: an older stop with equal queue positions refuses a valid save
 
-**Found by** a model that tested the history of clients. **State:** open. The volume loses no data, but the VM must be booted instead of restored.
+**Found by** a model that tested the history of clients. **State:** fixed in 0.5.0.
 
 **How it shows.** A VM boots on one node, writes once and ends. After a switchover it boots on the other, writes once and is saved. After a switchover back, the restore is refused, although nothing has written since the save.
 It needs equal request counts, as from an idle data disk or a deterministic boot.
@@ -11,4 +11,4 @@ It needs equal request counts, as from an idle data disk or a deterministic boot
 
 **Expected failure.** `S175-equal-positions-refuse-save.py`. Its control writes once more before the save.
 
-**With [tokens](../design/tokens.md),** which the daemon does not use yet, a save carries a save ID, and nothing compares positions. `TestSaveIsValidOnANodeWhereAVMHasMadeTheSameRequests` in `test/simulation/attachments` has this history.
+**Closed in 0.5.0,** by [tokens](../design/tokens.md). Nothing compares positions. Test: `TestSaveIsValidOnANodeWhereAVMHasMadeTheSameRequests` in `test/simulation/attachments`.

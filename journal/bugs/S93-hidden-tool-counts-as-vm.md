@@ -11,3 +11,5 @@
 **Rejected.** Admitting both programs to a reused name would let an old definition boot another customer's volume. So both are refused, and the error gives the qualified name.
 
 **Expected failures.** `S93-hidden-reader-blocks-vm.py` and `S93-hidden-tool-is-refused-a-reused-name.py`. Without `hidepid`, both pass.
+
+**With [tokens](../design/tokens.md).** A hidden `qemu-img` only reads, so it no longer keeps a VM from starting. `TestHiddenProcessesWriteOnlyWithACurrentURI` replaces that script. The refusal of a reused name remains.

@@ -5,7 +5,7 @@ whether a saved VM was stale. Each fix stored more evidence that could itself be
 [L151](../bugs/L151-stale-save-matches-later-stop.md), [L237](../bugs/L237-save-on-cut-off-primary.md) and seven more). It also could not let a VM run on the secondary.
 
 Now a volume has one replicated value: a token with its node, and a save ID. `serve/token` is the primary's side, and `serve/holder` each node's.
-[Forwarding](forwarding.md) carries requests and calls. **The daemon does not use them yet:** [the wiring](tokens-wiring.md) lists what remains.
+[Forwarding](forwarding.md) carries requests and calls. The daemon uses them while VMs still follow the role: see [the wiring](tokens-wiring.md).
 
 ## What storage must hold
 

@@ -15,7 +15,10 @@ import (
 )
 
 // hookFixture is a pair whose hook qemu-vms runs a VM without an operating system on each of vm00, over vhost-user, and vm01, over NBD.
-type hookFixture struct{ fixture }
+type hookFixture struct {
+	fixture
+	definitionDirectory string
+}
 
 var vmNames = []string{"vhost", "nbd"}
 
@@ -26,7 +29,7 @@ func startHookFixture(t *testing.T, plannedExitStatus string, configure ...func(
 	directory := t.TempDir()
 	hook := []string{"sh", "-c", `TWINDISK_SHUTDOWN_TIMEOUT=1 bash "$0" "$1" && exit $((${TWINDISK_PLANNED:-0} * $2))`, hookPath, directory, plannedExitStatus}
 	setHooks := func(settings *config.Node) { settings.OnPromote, settings.OnDemote = hook, hook }
-	f := hookFixture{startFixture(t, append([]func(*config.Node){setHooks}, configure...)...)}
+	f := hookFixture{startFixture(t, append([]func(*config.Node){setHooks}, configure...)...), directory}
 	t.Cleanup(func() {
 		f.StopNodes(syscall.SIGKILL, nodeA, nodeB)
 		f.killProcessesUsing(directory+"\x00", f.GetPath(nodeA, "vms")+"/", f.GetPath(nodeB, "vms")+"/")

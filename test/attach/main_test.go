@@ -151,13 +151,16 @@ func (f fixture) requireVMFailsToStart(arguments []string, message string) {
 	require.Contains(f.t, output, message)
 }
 
-// startLinux boots a guest that fills its first block with each character that SendLine sends.
+// patternScript fills the guest's first block with each character that SendLine sends.
+const patternScript = `
+	while echo ready; read character; do
+		head -c 4096 /dev/zero | tr '\0' $character >/tmp/block
+		dd if=/tmp/block of=/dev/vda bs=4k oflag=direct conv=fsync status=none
+	done`
+
+// startLinux boots a guest with patternScript.
 func (f fixture) startLinux(socket string) *qemuvm.VM {
-	vm := qemuvm.Start(f.t, qemuvm.Options{Socket: socket, Script: `
-		while echo ready; read character; do
-			head -c 4096 /dev/zero | tr '\0' $character >/tmp/block
-			dd if=/tmp/block of=/dev/vda bs=4k oflag=direct conv=fsync status=none
-		done`})
+	vm := qemuvm.Start(f.t, qemuvm.Options{Socket: socket, Script: patternScript})
 	vm.WaitForLine("ready")
 	return vm
 }

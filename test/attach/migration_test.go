@@ -14,7 +14,7 @@ import (
 
 func TestGuestIsSavedAndRestoredDuringCheckedIO(t *testing.T) {
 	f := startFixture(t)
-	options := qemuvm.Options{Socket: f.GetPath(nodeA, "vhost/vm00.sock"), IsMigratable: true, Script: `
+	options := qemuvm.Options{Socket: f.GetPath(nodeA, "vhost/vm00.sock"), VMStatePath: f.GetPath(nodeA, "vmstate.sock"), IsMigratable: true, Script: `
 		check() {
 			until [ -e /tmp/stop ]; do
 				head -c 256k /dev/urandom >/tmp/expected$1

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"twindisk/test/pairtest"
 )
 
 // startProxy forwards connections to the NBD socket of node a, and returns a function that gives the URI of an export behind it.
@@ -50,31 +48,27 @@ func (i *interpreter) tryCommand(command, successText string) bool {
 	return false
 }
 
+// attachVolume returns an export name of vm00 with a new token.
+func (f fixture) attachVolume() string {
+	return regexp.MustCompile(`vm00~\w+`).FindString(string(f.RunCommand(nodeA, 0, "volume", "attach", "vm00")))
+}
+
 func TestQEMUBehindAProxyIsFencedByAFailover(t *testing.T) {
 	f := startFixture(t)
 	formatURI := f.startProxy()
-	f.runTool("qemu-io", "-f", "raw", "-c", "write 0 4k", formatURI("vm00"))
-	f.failOverAndBack(true, 1) // A client that has disconnected by request leaves no trace.
+	output, err := f.tryTool("qemu-io", "-f", "raw", "-c", "write 0 4k", formatURI("vm00"))
+	require.Error(t, err, output)
 
-	exportName := "vm00"
 	for pattern := 2; pattern < 4; pattern++ {
-		client := f.startInterpreter("qemu-io> ", "qemu-io", "-f", "raw", formatURI(exportName))
+		client := f.startInterpreter("qemu-io> ", "qemu-io", "-f", "raw", formatURI(f.attachVolume()))
 		f.restartPrimary(syscall.SIGKILL)
 		f.WaitUntil("QEMU writes after a daemon restart", func() bool { return client.tryCommand("write 0 4k", writeSuccessText) })
 		f.failOverAndBack(true, pattern)
 		require.False(t, client.tryCommand("write -P 9 0 4k", writeSuccessText))
 		f.runTool("qemu-io", "-r", "-f", "raw", "-c", fmt.Sprintf("read -P %d 0 4k", pattern), formatURI("vm00"))
 		client.kill()
-
-		previousName := exportName
-		f.WaitUntil("the log has a new export name", func() bool {
-			if names := regexp.MustCompile(`vm00~\w+`).FindAllString(pairtest.ReadText(f.GetPath(nodeA, "node.log")), -1); len(names) > 0 {
-				exportName = names[len(names)-1]
-			}
-			return exportName != previousName
-		})
 	}
-	f.runTool("qemu-io", "-f", "raw", "-c", "write 0 4k", formatURI(exportName))
+	f.runTool("qemu-io", "-f", "raw", "-c", "write 0 4k", formatURI(f.attachVolume()))
 	f.writePattern(nodeA, 5)
 }
 
@@ -89,18 +83,21 @@ func TestCopyBehindAProxyDoesNotContinueWithALaterSnapshot(t *testing.T) {
 	readSnapshot := func(exportName string, pattern int) (string, error) {
 		return f.tryTool("qemu-io", "-r", "-f", "raw", "-c", fmt.Sprintf("read -P %d 0 4k", pattern), formatURI(exportName))
 	}
+	getExportName := func() string {
+		refusal, err := readSnapshot("vm00@nightly", 0)
+		require.Error(t, err)
+		return regexp.MustCompile(`vm00@nightly~\w+`).FindString(refusal)
+	}
 	replaceSnapshot(1)
-	client := f.startInterpreter("qemu-io> ", "qemu-io", "-r", "-f", "raw", formatURI("vm00@nightly"))
+	client := f.startInterpreter("qemu-io> ", "qemu-io", "-r", "-f", "raw", formatURI(getExportName()))
 	replaceSnapshot(2)
 	require.False(t, client.tryCommand("read 0 4k", "read 4096/4096"))
 
-	refusal, err := readSnapshot("vm00@nightly", 2)
-	require.Error(t, err)
-	exportName := regexp.MustCompile(`vm00@nightly~\w+`).FindString(refusal)
-	_, err = readSnapshot(exportName, 2)
+	exportName := getExportName()
+	_, err := readSnapshot(exportName, 2)
 	require.NoError(t, err)
 	replaceSnapshot(3)
-	refusal, _ = readSnapshot(exportName, 3)
+	refusal, _ := readSnapshot(exportName, 3)
 	require.Contains(t, refusal, "names an earlier snapshot")
 	f.runTool("qemu-io", "-r", "-f", "raw", "-c", "read -P 3 0 4k", f.formatURI(nodeA, "vm00@nightly"))
 }

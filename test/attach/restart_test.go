@@ -17,7 +17,7 @@ import (
 
 // getShellOptions describes a guest that executes each line that SendLine sends.
 func (f fixture) getShellOptions() qemuvm.Options {
-	return qemuvm.Options{Socket: f.GetPath(nodeA, "vhost/vm00.sock"), IsMigratable: true, Script: `while echo ready; read -r line; do eval "$line"; done`}
+	return qemuvm.Options{Socket: f.GetPath(nodeA, "vhost/vm00.sock"), VMStatePath: f.GetPath(nodeA, "vmstate.sock"), IsMigratable: true, Script: `while echo ready; read -r line; do eval "$line"; done`}
 }
 
 func (f fixture) startShell() *qemuvm.VM {

@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"twindisk/internal/serve/vmstate"
 
 	"github.com/stretchr/testify/require"
 )
@@ -46,6 +47,8 @@ type Options struct {
 	AllowReboot bool
 	// IsMigratable must be set for a guest that is saved.
 	IsMigratable bool
+	// VMStatePath, if not empty, is the node's socket for the dbus-vmstate object.
+	VMStatePath string
 	// SavePath, if not empty, resumes the guest that StartSave has saved there with the same options.
 	SavePath string
 }
@@ -78,6 +81,9 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 	} else {
 		arguments = append(arguments, "-device", "virtio-blk-pci,drive=disk,"+queues, "-blockdev",
 			"nbd,node-name=disk,reconnect-delay=60,server.type=unix,server.path="+socket+",export="+options.NBDExport)
+	}
+	if options.VMStatePath != "" {
+		arguments = append(arguments, "-object", vmstate.FormatObject(options.VMStatePath))
 	}
 	if options.SavePath != "" {
 		arguments = append(arguments, "-incoming", "exec:cat '"+options.SavePath+"'")
@@ -226,6 +232,12 @@ func (vm *VM) RunMonitorCommand(commandLine string) string {
 			return output
 		}
 	}
+}
+
+// HasMonitor reports that QEMU has started far enough for RunMonitorCommand.
+func (vm *VM) HasMonitor() bool {
+	monitor, err := net.Dial("unix", vm.monitorPath)
+	return err == nil && monitor.Close() == nil
 }
 
 // SendSignal signals the QEMU process.

@@ -18,7 +18,6 @@ import (
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/control/clienthistory"
 	"twindisk/internal/control/export"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/control/pair"
@@ -387,8 +386,6 @@ func (n *node) StopGuests() error { return nil }
 
 // StartGuests implements pair.Frontend.
 func (n *node) StartGuests() {}
-
-func (n *node) GetClientHistory() *clienthistory.Store { return nil }
 
 // ReportDivergences implements pair.Frontend.
 func (n *node) ReportDivergences(reports []divergence.Report) {

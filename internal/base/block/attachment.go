@@ -15,17 +15,28 @@ func (t Token) IsZero() bool { return t == Token{} }
 func (t Token) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, t[:]), nil }
 
 // UnmarshalText decodes the result of MarshalText.
-func (t *Token) UnmarshalText(text []byte) error {
-	if expected := hex.EncodedLen(len(t)); len(text) != expected {
-		return fmt.Errorf("token has %d characters, expected %d hexadecimal digits", len(text), expected)
+func (t *Token) UnmarshalText(text []byte) error { return decodeHex(t[:], text) }
+
+func decodeHex(value, text []byte) error {
+	if expected := hex.EncodedLen(len(value)); len(text) != expected {
+		return fmt.Errorf("value has %d characters, expected %d hexadecimal digits", len(text), expected)
 	}
-	_, err := hex.Decode(t[:], text)
+	_, err := hex.Decode(value, text)
 	return err
 }
 
 // AttachmentValue is a volume's attachment and save ID, which storage does not interpret.
 // It is zero for a new volume, and after a forced promotion.
-type AttachmentValue [40]byte
+type AttachmentValue [AttachmentSize]byte
+
+// AttachmentSize is the length of an AttachmentValue.
+const AttachmentSize = 40
+
+// MarshalText encodes the value in hexadecimal.
+func (v AttachmentValue) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, v[:]), nil }
+
+// UnmarshalText decodes the result of MarshalText.
+func (v *AttachmentValue) UnmarshalText(text []byte) error { return decodeHex(v[:], text) }
 
 // AttachmentStore keeps the AttachmentValue of an exported volume. It runs on the volume's event loop.
 type AttachmentStore interface {

@@ -265,6 +265,10 @@ type Service interface {
 	Repair(ctx context.Context, spec RepairSpec, progress func(Progress)) (ScanResult, error)
 	// Acknowledge ends the warnings about repaired or accepted ranges and rebuilt disks, on both nodes.
 	Acknowledge(ctx context.Context) error
+	// AttachVolume returns the name of a writable NBD export with a new token, which replaces the volume's tools.
+	AttachVolume(ctx context.Context, name string) (string, error)
+	// AllowRestore lets the next client of the volume with name be a VM whose saved state has no save IDs.
+	AllowRestore(ctx context.Context, name string) error
 	// StartVM runs on_promote for one VM on the primary, and returns the end of the hook's output.
 	StartVM(ctx context.Context, name string) (string, error)
 	// ExpectVMStop precedes `vms stop`. It ends any on_promote, and the attached VMs are then not started again.

@@ -26,9 +26,11 @@ const (
 
 // Snapshot describes the snapshot of one volume.
 type Snapshot struct {
-	Volume string        `json:"volume"`
-	Name   string        `json:"name"`
-	State  SnapshotState `json:"state"`
+	Volume string `json:"volume"`
+	Name   string `json:"name"`
+	// ID differs between snapshots that have had the same Name.
+	ID    string        `json:"id"`
+	State SnapshotState `json:"state"`
 	// Failure is the reason for SnapshotFailed.
 	Failure      string    `json:"failure,omitzero"`
 	CreationTime time.Time `json:"creation_time"`

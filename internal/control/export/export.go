@@ -23,6 +23,7 @@ type Volume struct {
 	Serial   string
 	Executor eventloop.Executor
 	Device   block.Device
+	Store    block.AttachmentStore
 	Size     int64
 	Limits   admin.Limits
 }

@@ -60,9 +60,6 @@ func (o catalogOwner) HandleSlowRead() {
 
 // HandleDeletion resolves the volume's reports, whose ranges no scan will ever find equal.
 func (o catalogOwner) HandleDeletion(entry catalog.Entry) {
-	if history := o.pair.getClientHistory(); history != nil {
-		history.RemoveVolume(entry.ID)
-	}
 	o.pair.reporter.ResolveVolume(entry.Name, entry.Size)
 }
 

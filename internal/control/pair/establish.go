@@ -48,9 +48,6 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 	if err := p.catalog.Merge(t, s.Connection, s.listed, s.plan.IsAuthority); err != nil {
 		return err
 	}
-	if err := p.exchangeClientHistories(t, s, p.catalog.ListVolumeIDs()); err != nil {
-		return err
-	}
 	if err := s.Run(t, func(t *task.Task) error { return p.linkVolumes(t, s) }); err != nil {
 		return err
 	}
@@ -63,7 +60,6 @@ func (p *Pair) startMirroring(s *session) {
 	p.machine.StartMirroring(p.Now())
 	p.reporter.ShareReports(s.Connection)
 	p.imageChecker.ShareChecks(s.Connection)
-	p.sendChangedHistories()
 	p.step()
 }
 

@@ -3,7 +3,6 @@ package pair
 import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
-	"twindisk/internal/control/clienthistory"
 	"twindisk/internal/control/export"
 	"twindisk/internal/mirror/divergence"
 )
@@ -17,8 +16,6 @@ type Frontend interface {
 	StartGuests()
 	// ReportDivergences announces reports that the log did not hold yet.
 	ReportDivergences(reports []divergence.Report)
-	// GetClientHistory returns the store that the nodes keep equal, or nil. It does not block.
-	GetClientHistory() *clienthistory.Store
 }
 
 // updateExports derives the desired exports from the node's role and volumes.
@@ -42,7 +39,7 @@ func (p *Pair) listExports() (exports []export.Volume) {
 		if v.isAvailable() {
 			v.SetGuestSize(v.entry.ReadySize)
 			exports = append(exports, export.Volume{
-				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize,
+				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Store: v.Volume, Size: v.entry.ReadySize,
 				Limits: v.entry.Limits, IsImporting: v.entry.IsImporting, Serial: p.catalog.GetSerial(v.entry),
 			})
 		}

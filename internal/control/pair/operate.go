@@ -106,9 +106,6 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 	if err := p.quiesce(t, s, drainTimeout+2*p.options.DiskTimeout); err != nil {
 		return true, err
 	}
-	if err := p.exchangeClientHistories(t, s, p.catalog.ListVolumeIDs()); err != nil { // The peer may restore a VM as soon as it serves.
-		return true, err
-	}
 	if err := operation.Err(); err != nil {
 		return true, fmt.Errorf("%w, so the roles stay, and the VMs start again", err)
 	}

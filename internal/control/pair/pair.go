@@ -77,6 +77,11 @@ type Options struct {
 	OnSlowStart func()
 	// OnResyncChange, unless it is nil, is told when the primary starts and ends a resync. It must not block.
 	OnResyncChange func(isRunning bool)
+	// OnPeerContact, unless it is nil, follows each control message and progress notice of the peer. It must not block.
+	OnPeerContact func()
+	// BeginContentChange, unless it is nil, precedes an accepted loss in the volume with name, or in all if that is
+	// empty. Unless it fails, end follows the change.
+	BeginContentChange func(t *task.Task, name string) (end func(), err error)
 	// Host may be nil.
 	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
@@ -190,6 +195,7 @@ func New(options Options) *Pair {
 	metadataErrors := metadata.NewErrorCounter(options.Files, options.MetadataDirectory)
 	options.Files = metadataErrors
 	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger, metadataErrors: metadataErrors}
+	p.volumeLoops = map[uint64]*volumeLoop{}
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
@@ -305,14 +311,15 @@ func (p *Pair) applyPolicy(now time.Duration) {
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
 		p.unwritableSince = now
 	}
-	policy.Refusing = !p.machine.IsPrimary() || p.stopping && p.session == nil ||
+	// The requests of the VMs from before a forced promotion must not complete after it.
+	isBeingPromoted := p.machine.HasWonPromotion() && p.machine.GetState().Defect != membership.NoDefect
+	policy.IsDeposed = !p.machine.IsPrimary() || p.stopping && p.session == nil || isBeingPromoted
+	policy.Refusing = policy.IsDeposed ||
 		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout && (policy.Serve || !p.areGuestsSuspended()) && !faultpoint.IsActive("no-io-hold-timeout")
 	if p.stopping && p.session == nil && !faultpoint.IsActive("serve-while-stopping") {
 		// Nothing renews the lease any more, so a request that started now might wait for it forever.
 		policy.Serve, policy.IsStandalone = false, false
 	}
-	// The requests of the VMs from before a forced promotion must not complete after it.
-	policy.Refusing = policy.Refusing || p.machine.HasWonPromotion() && p.machine.GetState().Defect != membership.NoDefect
 	p.restart.isFinished = p.restart.isFinished || policy.Serve || !p.machine.IsPrimary()
 	if policy == p.policy {
 		return

@@ -11,7 +11,6 @@ import (
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/control/clienthistory"
 	"twindisk/internal/control/export"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/storage/checksum"
@@ -29,8 +28,6 @@ type fixture struct {
 type nullFrontend struct{ Frontend }
 
 func (nullFrontend) ApplyExports(export.Set) {}
-
-func (nullFrontend) GetClientHistory() *clienthistory.Store { return nil }
 
 func startFixture(t *testing.T) *fixture {
 	w := world.New(1, world.DefaultConfig())

@@ -28,7 +28,6 @@ type checkpointRequest struct {
 }
 
 func (p *Pair) registerHandlers() {
-	p.registerClientHistory()
 	handleWithCatalogLock(p, prepareProcedure, func(t *task.Task, s *session, other summaryList) (summaryList, error) {
 		own, err := p.handlePrepare(t, s, other.index())
 		return own.list(), err

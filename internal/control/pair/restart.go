@@ -34,5 +34,6 @@ func (o connectionOwner) HandleOwnProgress() {
 }
 
 func (o connectionOwner) HandlePeerProgress(processID uint64) {
+	o.pair.notePeerContact()
 	o.pair.machine.RecordPeerProgress(processID, o.pair.Now())
 }

@@ -5,3 +5,9 @@ func (p *Pair) IsServing() bool {
 	now := p.Now()
 	return p.policy.Serve && now < p.machine.GetLeaseExpiry(now)
 }
+
+func (p *Pair) notePeerContact() {
+	if p.options.OnPeerContact != nil {
+		p.options.OnPeerContact()
+	}
+}

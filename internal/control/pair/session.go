@@ -32,8 +32,6 @@ type session struct {
 	hostDueAt          time.Duration
 	// switchoverCancellationCount counts the received cancelSwitchoverNotifications.
 	switchoverCancellationCount int
-	// isSendingHistories means that the task of sendChangedHistories runs.
-	isSendingHistories bool
 }
 
 func (p *Pair) newConnector() *peer.Connector {
@@ -142,6 +140,7 @@ func (o connectionOwner) HandleAccept(*peer.Connection) {
 
 func (o connectionOwner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Heartbeat) error {
 	p := o.pair
+	p.notePeerContact()
 	if heartbeat.Record != nil {
 		p.machine.Adopt(*heartbeat.Record, p.Now())
 	}

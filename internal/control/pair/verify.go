@@ -46,6 +46,13 @@ func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation admin.Opera
 	if err := p.awaitServingUnlessCancelled(t, operation); err != nil {
 		return admin.ScanResult{}, err
 	}
+	if begin := p.options.BeginContentChange; begin != nil && spec.AcceptsLoss && !spec.DryRun && p.machine.IsPrimary() {
+		end, err := begin(t, spec.Volume)
+		if err != nil {
+			return admin.ScanResult{}, fmt.Errorf("invalidate the saved VMs: %w", err)
+		}
+		defer end()
+	}
 	return p.verifier.Repair(t, spec, operation)
 }
 

@@ -33,7 +33,7 @@ func (o catalogOwner) ReadImageFile(t *task.Task, id uint64) (_ volumestate.Imag
 func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog.Image) (_ catalog.Volume, imageSize int64, err error) {
 	p := o.pair
 	v := &volume{pair: p, entry: entry, imagePath: image.Path}
-	v.Volume = replication.New(p.shared, p.takeScheduler(), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	v.Volume = replication.New(p.shared, p.AcquireVolumeLoop(entry.ID), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	v.Replica.Image.IsThick = entry.Provisioning == admin.Thick
 	// The VMs of a primary outlast its daemon, and a refusal to start would restart them all on the peer.
 	mayBeOffline := p.isStarting() && p.machine.IsPrimary() && entry.ReadySize > 0

@@ -90,11 +90,11 @@ func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	v.isClosing.Store(true)
 	v.Post(func() {
 		v.Detach()
-		v.SetPolicy(replication.Policy{Refusing: true})
+		v.SetPolicy(replication.Policy{Refusing: true, IsDeposed: true})
 	})
 	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
 	err := t.Call(v.Scheduler, v.Close)
 	p.imageChecker.RemoveVolume(v.entry.ID)
-	p.freeSchedulers = append(p.freeSchedulers, v.Scheduler)
+	p.ReleaseVolumeLoop(v.entry.ID)
 	return err
 }

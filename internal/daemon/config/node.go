@@ -260,6 +260,9 @@ func (n *Node) PIDPath() string { return filepath.Join(n.RunDirectory, "node.pid
 // VolatileDirectory holds the state that outlives the daemon, but not the boot.
 func (n *Node) VolatileDirectory() string { return filepath.Join(n.RunDirectory, "volatile") }
 
+// VMStateSocketPath returns the socket of QEMU's dbus-vmstate object.
+func (n *Node) VMStateSocketPath() string { return filepath.Join(n.RunDirectory, "vmstate.sock") }
+
 // NBDSocketPath returns the path of the NBD socket.
 func (n *Node) NBDSocketPath() string { return filepath.Join(n.RunDirectory, "nbd.sock") }
 

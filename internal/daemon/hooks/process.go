@@ -21,6 +21,7 @@ import (
 	"twindisk/internal/base/cpu"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/vmstate"
 )
 
 // maxOutputBytes bounds the end of a hook's output that is quoted.
@@ -156,6 +157,7 @@ func runChild(ctx context.Context, cfg *config.Node, hook invocation) (string, e
 			"TWINDISK_RUN_DIRECTORY=" + cfg.RunDirectory,
 			"TWINDISK_VHOST_DIRECTORY=" + cfg.VhostDirectory(),
 			"TWINDISK_NBD_SOCKET=" + cfg.NBDSocketPath(),
+			"TWINDISK_VMSTATE_OBJECT=" + vmstate.FormatObject(cfg.VMStateSocketPath()),
 		},
 		hook.environment)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output

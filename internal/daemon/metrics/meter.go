@@ -17,7 +17,6 @@ type Meter struct {
 	writeCount *atomic.Uint64
 	loop       *eventloop.Loop
 	statistics admin.VolumeStatistics
-	gate       writeGate
 }
 
 // SetWriteCount makes each write and zeroing raise writeCount before it is submitted. It must precede the first request.
@@ -38,11 +37,7 @@ func (m *Meter) Admit(request *block.Request) bool {
 func (m *Meter) Submit(request *block.Request) {
 	request.StartTime = ^request.StartTime
 	if m.writeCount != nil && (request.Op == block.OpWrite || request.Op == block.OpZero) {
-		m.checkWriteCount(m.writeCount.Add(1))
-	}
-	if m.gate.pendingCount > 0 {
-		m.gate.requests = append(m.gate.requests, request)
-		return
+		m.writeCount.Add(1)
 	}
 	m.device.Submit(request)
 }

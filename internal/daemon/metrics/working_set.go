@@ -13,8 +13,5 @@ func (m *Meter) AddWorkingSet(s *prefetch.Set) {
 	if m.writeCount != nil {
 		prefetch.Add(s, m.writeCount)
 	}
-	if m.gate.watchedWriteCount != nil {
-		prefetch.Add(s, m.gate.watchedWriteCount)
-	}
 	prefetch.AddOwner(s, m.device)
 }

@@ -6,12 +6,12 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/control/clienthistory"
 	"twindisk/internal/control/export"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/hooks"
@@ -21,8 +21,10 @@ import (
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/congestion"
 	"twindisk/internal/serve/fdstore"
+	"twindisk/internal/serve/forward"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/snapshot"
+	"twindisk/internal/serve/vmstate"
 )
 
 // detachGrace lets a client that has just disconnected finish its requests before its volume counts as attached.
@@ -31,16 +33,14 @@ const detachGrace = 500 * time.Millisecond
 // listenRetryInterval separates the attempts to create a volume's sockets.
 const listenRetryInterval = time.Second
 
-// historyFlushTimeout bounds how long a stopping node keeps serving in order to store its client history.
-const historyFlushTimeout = 5 * time.Second
-
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
 	config   *config.Node
 	polling  *pollingSelector
 	logger   *slog.Logger
 	volatile store.VolatileStore
-	history  *clienthistory.Store
+	tokens   tokens
+	vmState  *vmstate.Server
 	nbd      *nbd.Server
 	hooks    *hooks.Runner
 	recorder metrics.Recorder
@@ -49,8 +49,7 @@ type frontend struct {
 	// connections keeps the connections of hypervisors while their volumes have no server.
 	connections *fdstore.Store
 
-	snapshots       *snapshot.Manager
-	snapshotReaders attachment.SnapshotReaders
+	snapshots *snapshot.Manager
 
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
@@ -61,12 +60,10 @@ type frontend struct {
 	cancelGuestWatch context.CancelFunc
 }
 
-func openFrontend(settings *config.Node, polling *pollingSelector, files clienthistory.FileSystem, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
+func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
 	f.hooks.GetRetryOffState = f.getRetryOffState
-	f.history = clienthistory.NewStore(files, filepath.Join(settings.MetadataDirectory(), "clients"), settings.Node, logger)
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
-	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
 	if f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger); err != nil {
 		return nil, err
@@ -85,6 +82,9 @@ func (f *frontend) ApplyExports(set export.Set) {
 		f.logger.Info("this node is the secondary")
 		f.hooks.NotifyDemoted(set.Term)
 	}
+	if !set.HasSamePromotion(previous) || set.IsSecondary {
+		f.tokens.demote(set.IsSecondary)
+	}
 	var closing sync.WaitGroup
 	for _, server := range obsolete {
 		closing.Go(server.close)
@@ -92,7 +92,9 @@ func (f *frontend) ApplyExports(set export.Set) {
 	closing.Wait()
 	if set.IsSecondary {
 		for _, name := range f.connections.ListNames() {
-			f.connections.Disconnect(name)
+			if !strings.HasPrefix(name, vmstate.StorePrefix) { // QEMU never reconnects to that socket.
+				f.connections.Disconnect(name)
+			}
 		}
 	}
 	f.openServers()
@@ -123,8 +125,10 @@ func (f *frontend) replaceExports(set export.Set) (previous export.Set, obsolete
 func (f *frontend) openServers() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	var added []*volumeServer
 	for _, volume := range f.exports.Volumes {
 		if server := f.servers[volume.Name]; server != nil {
+			server.router.SetSize(volume.Size)
 			if server.volume.Size != volume.Size && server.vhost != nil {
 				server.vhost.NotifyResize()
 			}
@@ -133,25 +137,42 @@ func (f *frontend) openServers() {
 			}
 			server.volume = volume
 		} else if !f.isSuspended {
-			f.servers[volume.Name] = f.openServer(volume)
+			f.servers[volume.Name] = f.newServer(volume)
+			added = append(added, f.servers[volume.Name])
+		}
+	}
+	f.exportServersLocked()
+	for _, server := range added {
+		logger := f.logger.With("volume", server.volume.Name)
+		f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
+		if err := f.createSocketsLocked(server, logger); err != nil {
+			logger.Error("cannot create the sockets of a volume, and will retry", "error", err)
 		}
 	}
 }
 
-func (f *frontend) openServer(volume export.Volume) *volumeServer {
+func (f *frontend) exportServersLocked() {
+	if f.exports.PromotionTerm == 0 {
+		return
+	}
+	var exports []forward.Export
+	for _, server := range f.servers {
+		exports = append(exports, forward.Export{ID: server.volume.ID, Device: server.backend, Store: server.volume.Store})
+	}
+	f.tokens.setExports(exports)
+}
+
+func (f *frontend) newServer(volume export.Volume) *volumeServer {
 	logger := f.logger.With("volume", volume.Name)
-	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder}
+	server := &volumeServer{volume: volume, id: volume.ID, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder, tokens: &f.tokens}
 	server.removeSnapshots = func() { f.snapshots.RemoveVolume(volume.Name) }
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: logger,
-		ForwardedDirectory: filepath.Join(f.config.DataDirectory, "forwarded"), History: f.history,
 	})
-	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
-	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
-	if err := f.createSocketsLocked(server, logger); err != nil {
-		logger.Error("cannot create the sockets of a volume, and will retry", "error", err)
-	}
+	server.backend = congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain)
+	server.router = f.tokens.addVolume(volume)
+	server.wrapDevice(server.router)
 	return server
 }
 
@@ -215,6 +236,9 @@ func (f *frontend) RemoveExport(name string) error {
 	delete(f.servers, name)
 	f.mutex.Unlock()
 	server.close()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.exportServersLocked()
 	return nil
 }
 
@@ -245,9 +269,6 @@ func (f *frontend) StartGuests() {
 	f.hooks.NotifyPromoted(f.exports.Term, f.getPromotionOffStateLocked())
 	f.watchStoppingGuestsLocked()
 }
-
-// GetClientHistory implements pair.Frontend.
-func (f *frontend) GetClientHistory() *clienthistory.Store { return f.history }
 
 // ReportDivergences implements pair.Frontend.
 func (f *frontend) ReportDivergences(reports []divergence.Report) {
@@ -292,6 +313,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 
 // suspend precedes a shutdown. VMs keep their unfinished requests for the next process.
 func (f *frontend) suspend() {
+	f.vmState.Close() // The next process answers its calls.
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, server := range f.servers {
@@ -307,6 +329,9 @@ func (f *frontend) suspend() {
 }
 
 func (f *frontend) close() error {
+	if f.vmState != nil {
+		f.vmState.Close()
+	}
 	f.nbd.Close()
 	f.hooks.Close()
 	f.connections.Close()

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/nbd"
 )
 
@@ -18,6 +20,8 @@ type nbdTarget struct {
 	// volumeName is the plain name. snapshotName counts only if isSnapshot.
 	volumeName, snapshotName string
 	isSnapshot               bool
+	// token follows the name. It is that of a URI, or the ID of a snapshot.
+	token string
 }
 
 // ListNames implements nbd.Exports.
@@ -38,14 +42,14 @@ func (f *frontend) ListNames(userID int) []string {
 func (f *frontend) LookUp(request nbd.OpenRequest) error {
 	t, err := f.findNBDTarget(request)
 	if err == nil && t.isSnapshot {
-		_, err = f.openSnapshot(t.volumeName, t.snapshotName, t.client, true)
+		_, err = f.openSnapshot(t, true)
 	}
 	return err
 }
 
 func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err error) {
 	t.client = attachment.IdentifyNBDClient(request.PID, request.HasAllocationContext)
-	request.Name, t.client.Token = attachment.CutToken(request.Name)
+	request.Name, t.token, _ = strings.Cut(request.Name, attachment.TokenSeparator)
 	var requestedName string
 	requestedName, t.snapshotName, t.isSnapshot = strings.Cut(request.Name, admin.SnapshotSeparator)
 	requestedName, isImporter := strings.CutSuffix(requestedName, admin.ImportExportSuffix)
@@ -60,6 +64,10 @@ func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err erro
 	if t.server, err = f.findServer(t.volumeName, isImporter && !t.client.IsVM()); err != nil {
 		return t, err
 	}
+	// Only release 0.4.0 has made such a process the owner, and its VM runs on. A failed import cannot be resumed.
+	if t.client.NeedsURI && (isImporter || t.client.PID != 0 && t.client.PID == t.server.registry.GetOwnerPID()) {
+		t.client.NeedsURI = false
+	}
 	if t.client.UsesQualifiedName && requestedName != t.server.registry.GetQualifiedName() {
 		return t, nbd.UnknownExportError(fmt.Sprintf("volume %.70q does not exist: another volume now has its name", requestedName))
 	}
@@ -73,9 +81,16 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 		return nbd.Export{}, err
 	}
 	if t.isSnapshot {
-		return f.openSnapshot(t.volumeName, t.snapshotName, t.client, request.IsQuery)
+		return f.openSnapshot(t, request.IsQuery)
 	}
-	opened, err := t.server.openNBD(t.client, request.IsQuery)
+	var uri block.Token
+	if t.token != "" {
+		if err := uri.UnmarshalText([]byte(t.token)); err != nil || uri.IsZero() {
+			return nbd.Export{}, holder.ErrUnknownURI
+		}
+		t.client = attachment.Client{Process: t.client.Process} // Its token alone decides.
+	}
+	opened, err := t.server.openNBD(t.client, uri, request.IsQuery)
 	if err == nil && t.client.IsHypervisor && opened.IsWritable() {
 		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(t.server)
 	}

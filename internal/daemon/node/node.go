@@ -126,7 +126,13 @@ func (n *node) start(ctx context.Context) error {
 	options.Host = host{n.frontend.hooks, space}
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
-	n.service = &service{space: space, pair: pair.New(options), frontend: n.frontend, certificates: certificates}
+	n.service = &service{space: space, frontend: n.frontend, certificates: certificates}
+	if n.service.pair, err = n.frontend.tokens.newPair(options, n.config.VolatileDirectory()); err != nil {
+		return err
+	}
+	if err := n.frontend.listenForVMState(); err != nil {
+		return err
+	}
 	if err := n.startPair(ctx, slowStart); err != nil {
 		return err
 	}
@@ -142,7 +148,6 @@ func (n *node) start(ctx context.Context) error {
 func (n *node) startPair(ctx context.Context, slowStart <-chan struct{}) error {
 	result := make(chan error, 1)
 	go func() {
-		_ = n.service.run(context.Background(), n.service.pair.LoadClientHistory) // It logs and omits unreadable files.
 		result <- n.service.run(context.Background(), n.service.pair.Start)
 	}()
 	select {
@@ -273,7 +278,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
 		return options, err
 	}
-	if n.frontend, err = openFrontend(settings, n.polling, n.disk, options.Volatile, n.logger); err != nil {
+	if n.frontend, err = openFrontend(settings, n.polling, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
@@ -320,8 +325,6 @@ func (n *node) publishStatus(ctx context.Context) {
 
 func (n *node) stop() error {
 	n.logger.Info("stopping")
-	n.frontend.history.Flush(historyFlushTimeout) // The guests would have to wait for these writes after suspend.
-	n.frontend.history.CancelClientWaits()        // They are no progress of Stop, and CloseClientHistory stores their changes.
 	n.frontend.suspend()
 	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
@@ -329,5 +332,5 @@ func (n *node) stop() error {
 	if err := n.service.run(ctx, n.service.pair.Stop); err != nil {
 		return fmt.Errorf("shut down cleanly: %w", err)
 	}
-	return n.service.run(context.Background(), n.service.pair.CloseClientHistory)
+	return nil
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/nbd"
 )
 
@@ -24,27 +24,21 @@ func (s *service) DeleteSnapshots(_ context.Context, spec admin.SnapshotSpec) ([
 }
 
 // openSnapshot returns a read-only export, whose client does not count as attached to the volume.
-func (f *frontend) openSnapshot(volumeName, name string, client attachment.Client, isQuery bool) (nbd.Export, error) {
-	opened, err := f.snapshots.Open(volumeName, name)
+func (f *frontend) openSnapshot(target nbdTarget, isQuery bool) (nbd.Export, error) {
+	opened, err := f.snapshots.Open(target.volumeName, target.snapshotName)
 	if err != nil {
 		return nbd.Export{}, nbd.UnknownExportError(err.Error())
 	}
-	exportName := volumeName + admin.SnapshotSeparator + name
 	if !isQuery {
-		err = f.snapshotReaders.AdmitClient(client, exportName, opened.ID)
+		exportName := target.volumeName + admin.SnapshotSeparator + target.snapshotName
+		err = f.tokens.run(opened.Context, func(*task.Task) error {
+			return f.tokens.registry.AdmitSnapshotReader(identifyNBDClient(target.client), exportName, opened.ID, target.token)
+		})
 	}
 	if isQuery || err != nil {
 		opened.Release()
 	}
-	release := func(hasDetached bool) {
-		defer opened.Release()
-		if !hasDetached {
-			return
-		}
-		if err := f.snapshotReaders.DetachClient(client, exportName, opened.ID); err != nil {
-			f.logger.Warn("cannot record that a client has closed a snapshot", "snapshot", exportName, "error", err)
-		}
-	}
+	release := func(bool) { opened.Release() }
 	return nbd.Export{
 		Loop: opened.Executor.(*eventloop.Loop), Device: opened.Device, Size: opened.Device.Size(),
 		IsWritable: func() bool { return false }, Context: opened.Context, Release: release,

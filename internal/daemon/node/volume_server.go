@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
@@ -13,6 +14,7 @@ import (
 	"twindisk/internal/daemon/metrics"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/drain"
+	"twindisk/internal/serve/forward"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/throttle"
 	"twindisk/internal/serve/vhostuser"
@@ -23,6 +25,14 @@ type volumeServer struct {
 	// volume is guarded by the mutex of the frontend.
 	volume export.Volume
 	loop   *eventloop.Loop
+	// id is that of volume, for any goroutine.
+	id uint64
+	// backend lies beneath the volume's token.Gate, and router above it.
+	backend block.Device
+	router  *forward.Router
+	tokens  *tokens
+	// allowsRestore means that the next client that asks for a token needs no save ID.
+	allowsRestore atomic.Bool
 	// device is what the front ends use. It counts their requests, and passes them through throttle.
 	device   *metrics.Meter
 	throttle *throttle.Device
@@ -43,7 +53,6 @@ func (s *volumeServer) wrapDevice(backend block.Device) {
 	s.setLimits(s.volume.Limits)
 	s.device = s.recorder.AddMeter(s.volume.Name, s.loop, s.throttle)
 	s.device.SetWriteCount(s.registry.GetWriteCount())
-	s.device.SetWriteGate(s.registry.GetWatchedWriteCount(), s.registry.RecordFirstWrite)
 }
 
 func (s *volumeServer) setLimits(limits admin.Limits) {
@@ -58,7 +67,8 @@ func (s *volumeServer) createSockets(f *frontend, logger *slog.Logger) (err erro
 	options := vhostuser.Options{
 		Path: path, QualifiedPath: f.config.VhostSocketPath(qualifiedName), Loop: s.loop, Device: s.device,
 		Barrier: &s.barrier, Serial: s.volume.Serial, Registry: s.registry, Store: f.connections, Logger: logger,
-		CheckUser: func(userID int) error { return f.checkAccess(userID, true, name) },
+		CheckUser:    func(userID int) error { return f.checkAccess(userID, true, name) },
+		AcquireGrant: s.acquireVhostGrant, ReleaseGrant: s.releaseVhostGrant,
 		CheckReady: func() error {
 			_, err := f.findServer(name, false)
 			return err
@@ -82,7 +92,8 @@ func (s *volumeServer) closeNBDSocket() {
 	}
 }
 
-func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Export, error) {
+// openNBD takes the token in the export's name, or a zero one.
+func (s *volumeServer) openNBD(client attachment.Client, uri block.Token, isQuery bool) (nbd.Export, error) {
 	opened := nbd.Export{Loop: s.loop, Device: s.device, Barrier: &s.barrier, Size: s.device.Size()}
 	if isQuery {
 		isWritable, err := s.registry.QueryNBD(client)
@@ -93,11 +104,22 @@ func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Expo
 	if err != nil {
 		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
 	}
-	if client.IsForwarded && session.IsGranted() {
-		s.registry.WaitForHistory()
-	}
 	opened.IsWritable, opened.Context, opened.Release = session.IsGranted, session.GetContext(), session.Close
-	opened.OmitsReadOnlyFlag = session.LacksToken
+	opened.OmitsReadOnlyFlag = client.NeedsURI
+	if !session.IsGranted() && uri.IsZero() {
+		return opened, nil
+	}
+	granted, err := s.acquireGrant(opened.Context, identifyNBDClient(client), uri)
+	if err != nil {
+		session.Close(true)
+		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
+	}
+	opened.ClientDevice = granted.GetDevice()
+	opened.IsWritable = func() bool { return session.IsGranted() && granted.session.IsWritable() }
+	opened.Release = func(hasDetached bool) {
+		granted.Close(hasDetached)
+		session.Close(hasDetached)
+	}
 	return opened, nil
 }
 

@@ -124,9 +124,20 @@ func (c *Client) Acknowledge(ctx context.Context) error {
 	return c.call(ctx, methodAcknowledge, empty{}, nil, &empty{})
 }
 
+// AttachVolume implements admin.Service.
+func (c *Client) AttachVolume(ctx context.Context, name string) (exportName string, err error) {
+	err = c.call(ctx, methodAttachVolume, nameArguments{Name: name}, nil, &exportName)
+	return exportName, err
+}
+
+// AllowRestore implements admin.Service.
+func (c *Client) AllowRestore(ctx context.Context, name string) error {
+	return c.call(ctx, methodAllowRestore, nameArguments{Name: name}, nil, &empty{})
+}
+
 // StartVM implements admin.Service.
 func (c *Client) StartVM(ctx context.Context, name string) (output string, err error) {
-	err = c.call(ctx, methodStartVM, vmArguments{Name: name}, nil, &output)
+	err = c.call(ctx, methodStartVM, nameArguments{Name: name}, nil, &output)
 	return output, err
 }
 

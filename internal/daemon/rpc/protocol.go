@@ -29,6 +29,8 @@ const (
 	methodListDivergences    = "list-divergences"
 	methodRepair             = "repair"
 	methodAcknowledge        = "acknowledge"
+	methodAttachVolume       = "attach-volume"
+	methodAllowRestore       = "allow-restore"
 	methodStartVM            = "start-vm"
 	methodExpectVMStop       = "expect-vm-stop"
 	methodSwitchover         = "switchover"
@@ -67,7 +69,7 @@ type importArguments struct {
 	ID uint64 `json:"id,string"`
 }
 
-type vmArguments struct {
+type nameArguments struct {
 	Name string `json:"name"`
 }
 

@@ -106,7 +106,13 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 		return service.ListDivergences(ctx)
 	})
 	addMethod(r, methodRepair, service.Repair)
-	addMethod(r, methodStartVM, func(ctx context.Context, vm vmArguments, _ progressFunc) (string, error) {
+	addMethod(r, methodAttachVolume, func(ctx context.Context, volume nameArguments, _ progressFunc) (string, error) {
+		return service.AttachVolume(ctx, volume.Name)
+	})
+	addMethod(r, methodAllowRestore, func(ctx context.Context, volume nameArguments, _ progressFunc) (empty, error) {
+		return empty{}, service.AllowRestore(ctx, volume.Name)
+	})
+	addMethod(r, methodStartVM, func(ctx context.Context, vm nameArguments, _ progressFunc) (string, error) {
 		return service.StartVM(ctx, vm.Name)
 	})
 	for method, action := range map[string]func(context.Context) error{

@@ -111,6 +111,9 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 	if err == nil {
 		v.Replica.NotePeerPosition(join.Peer.SharedPosition)
 		v.hasOwnSeries = false
+		if join.takesPeerAttachment() {
+			v.Replica.SetAttachment(join.GetSeriesStart(), join.Peer.Attachment.Value)
+		}
 		v.Replica.StartSharedSeries(join.GetSeriesStart())
 		err = t.AwaitError(v.Replica.Sync)
 	}
@@ -195,7 +198,8 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 		return errLinkLost
 	}
 	compared, position := v.comparison.compared.Clone(), v.reservePosition()
-	if _, err := c.run(t, wire.Header{Type: wire.Advance, Position: position}, nil, nil); err != nil {
+	attachment := v.Replica.GetAttachment() // A sole node may have changed it since its summary.
+	if _, err := c.run(t, wire.Header{Type: wire.Advance, Position: position}, nil, attachment[:]); err != nil {
 		return err
 	}
 	if c.isDetached() {

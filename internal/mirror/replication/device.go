@@ -119,7 +119,7 @@ func (v *Volume) startOperation(op *operation) {
 	op.abortCount = v.abortCount
 	switch {
 	case !v.canStart(op):
-		v.complete(op, block.ErrUnavailable)
+		v.complete(op, v.getRefusal())
 	case op.request.Op == block.OpRead:
 		v.locks.Lock(&op.lock, op.header.Blocks)
 	case op.request.Op == block.OpExtents:
@@ -149,7 +149,7 @@ func (v *Volume) handleLock(op *operation) {
 	op.holdsLock = true
 	switch {
 	case v.isAborted(op):
-		v.complete(op, block.ErrUnavailable)
+		v.complete(op, v.getRefusal())
 	case op.request.Op == block.OpRead:
 		v.readChecked(op, op.header.Blocks, op.data)
 	case !isPartial(op.request):

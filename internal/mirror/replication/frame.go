@@ -23,6 +23,8 @@ type frame struct {
 	isDiscarded bool
 
 	sums [wire.MaxBlockCount]checksum.Sum
+	// attachment is the payload of an Advance.
+	attachment block.AttachmentValue
 }
 
 // payloadState is the progress of a frame's payload.

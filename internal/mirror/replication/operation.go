@@ -45,6 +45,8 @@ type operationState struct {
 	account *bufferpool.Account
 	// data holds the whole blocks of a read or write.
 	data []byte
+	// attachment is nil unless the operation is a flush that stores it.
+	attachment *block.AttachmentValue
 	// readBlocks and readBuffer describe the latest checked read.
 	readBlocks rangeset.Range
 	readBuffer []byte
@@ -96,7 +98,7 @@ func (v *Volume) isAborted(op *operation) bool {
 	return op.abortCount != v.abortCount && (!isRead(op.request) || op.abortCount < v.readAbortCount)
 }
 
-func (op *operation) isFlush() bool { return op.header.Type == wire.Flush }
+func (op *operation) isFlush() bool { return op.header.Type == wire.Flush || op.attachment != nil }
 
 // getSums returns the checksums of a write, and none for a zeroing or a flush.
 func (op *operation) getSums() []checksum.Sum { return op.sums[:len(op.data)/block.Size] }

@@ -79,7 +79,7 @@ func (p *primary) startWaiting() {
 	for p.waiting.Len() > 0 && !p.isRestarting && !p.isPreparing {
 		v, op := p.volume, p.waiting.Peek()
 		if v.isAborted(op) {
-			v.complete(p.waiting.Pop(), block.ErrUnavailable)
+			v.complete(p.waiting.Pop(), v.getRefusal())
 			continue
 		}
 		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !faultpoint.IsActive("no-epoch-wait") {
@@ -89,7 +89,7 @@ func (p *primary) startWaiting() {
 			v.complete(p.waiting.Pop(), block.ErrIO)
 			continue
 		}
-		if !op.isFlush() && (!v.Replica.HasRoom() || v.needsDecision(op)) {
+		if op.header.Type != wire.Flush && !v.Replica.HasRoom() || !op.isFlush() && v.needsDecision(op) {
 			p.isPreparing = true
 			v.startActiveTask(p.prepareWaiting)
 			break
@@ -149,6 +149,10 @@ func (p *primary) startAttempt(op *operation) {
 	p.attemptCount++
 	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
 	p.started = append(p.started, op)
+	payload := op.data
+	if op.attachment != nil {
+		payload = v.appendAttachment(op)
+	}
 	if op.isFlush() {
 		p.startSync(op)
 	} else {
@@ -161,7 +165,7 @@ func (p *primary) startAttempt(op *operation) {
 		op.write.Apply()
 	}
 	if op.isMirrored {
-		v.caller.start(&op.call, &op.header, op.getSums(), op.data)
+		v.caller.start(&op.call, &op.header, op.getSums(), payload)
 	} else {
 		op.call.isDone, op.call.status = true, wire.StatusOK
 	}

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/volumestate"
 )
@@ -12,6 +14,9 @@ func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
 		if err := v.SetCondition(t, volumestate.RolledBack); err != nil {
 			return err
 		}
+	}
+	if !faultpoint.IsActive("promotion-keeps-attachment") { // Its client may know of writes that this replica lacks.
+		v.Replica.SetAttachment(v.reservePosition(), block.AttachmentValue{})
 	}
 	return v.SetCondition(t, volumestate.Current)
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/storage/wal"
 )
@@ -19,7 +18,7 @@ func (v *Volume) awaitPublication(op *operation) {
 	isPublished := wal.Offset(v.shared.PublishedOffset.Load()) >= op.logEnd
 	switch {
 	case v.isAborted(op):
-		op.err = block.ErrUnavailable
+		op.err = v.getRefusal()
 		v.resolveReports(op)
 	case v.policy.PublishesFlushes && !isPublished:
 		v.shared.RequestPublication(func() { v.Post(func() { v.awaitPublication(op) }) })

@@ -59,7 +59,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 		for fetchRetryCount, peerWaitCount := 0, 0; ; {
 			t.WaitUntil(&v.changed, func() bool { return v.isServing() && !v.primary.isRestarting || isRefused() })
 			if isRefused() {
-				v.complete(op, block.ErrUnavailable)
+				v.complete(op, v.getRefusal())
 				return
 			}
 			c, isSlow := v.caller, v.Replica.Image.OverlapsSlowRead(op.readBlocks) && !v.mergesUndecidedBlock(op)
@@ -126,11 +126,11 @@ func (v *Volume) handleBadRead(op *operation) {
 func (v *Volume) completeRead(op *operation) {
 	switch {
 	case v.isAborted(op):
-		v.complete(op, block.ErrUnavailable)
+		v.complete(op, v.getRefusal())
 	case v.policy.Serve && (v.hasLease() || faultpoint.IsActive("read-without-lease")):
 		v.complete(op, nil)
 	case v.policy.Refusing:
-		v.complete(op, block.ErrUnavailable)
+		v.complete(op, v.getRefusal())
 	default:
 		v.After(leasePollInterval, func() { v.completeRead(op) })
 	}

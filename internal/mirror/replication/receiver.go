@@ -137,6 +137,9 @@ func (r *receiver) passRequest(target *channel, body []byte) error {
 	f, sumsLength := newFrame(), r.header.GetSumsLength()
 	f.header, f.channel = r.header, target
 	wire.DecodeSums(f.sums[:0], body[:sumsLength])
+	if f.header.Type == wire.Advance {
+		f.attachment = block.AttachmentValue(body)
+	}
 	if r.claim.Buffer != nil {
 		f.buffer = r.account.TakeBuffer(&r.claim)
 	}

@@ -149,6 +149,7 @@ func (s *secondary) startRequest(f *frame) {
 		}
 	case wire.Advance:
 		request := s.newRequest(f)
+		own.SetAttachment(header.Position, f.attachment)
 		s.volume.Go(func(t *task.Task) { request.onSynced(own.Advance(t, header.Position)) })
 	default:
 		s.startScan(s.newRequest(f))

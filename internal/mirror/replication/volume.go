@@ -106,6 +106,8 @@ type Policy struct {
 	Paused bool
 	// Refusing fails the requests that cannot be served, instead of holding them.
 	Refusing bool
+	// IsDeposed adds to Refusing that the next primary may repeat those requests.
+	IsDeposed bool
 	// RequiresPeer forbids writes without a link even where membership allows them.
 	RequiresPeer bool
 	// PublishesFlushes makes a flush or a FUA write wait until the witness holds the log's position.
@@ -228,6 +230,14 @@ func (v *Volume) IsIncomplete() bool { return v.Replica.GetCondition() == volume
 
 func (v *Volume) isStandalone() bool {
 	return v.link == nil && v.policy.Serve && v.policy.IsStandalone && v.IsCurrent() && v.peerRequestCount == 0
+}
+
+// getRefusal returns the error of a request that cannot be served.
+func (v *Volume) getRefusal() error {
+	if v.policy.Refusing && !v.policy.IsDeposed {
+		return block.ErrUnavailable
+	}
+	return block.ErrNotPrimary // Without Refusing, an earlier policy has aborted the request.
 }
 
 // hasLease reports that no other node can have become the primary.

@@ -27,7 +27,7 @@ const (
 	SetSums
 	// Flush makes the close entries durable.
 	Flush
-	// Advance is Flush, and also makes Position durable.
+	// Advance is Flush, and also makes Position durable, and its payload, which is the volume's attachment.
 	Advance
 	// Close carries only a ClosedPosition. It gets no reply.
 	Close
@@ -162,7 +162,9 @@ func (h *Header) isWellFormed() bool {
 		return isChunk && h.PayloadLength == 0
 	case Zero, Map, Screen, Compared:
 		return count > 0 && h.PayloadLength == 0
-	case Flush, Advance, Close, Abandon:
+	case Advance:
+		return h.PayloadLength == block.AttachmentSize
+	case Flush, Close, Abandon:
 		return h.PayloadLength == 0
 	case Done:
 		return h.PayloadLength <= block.MaxChunkSize

@@ -22,7 +22,7 @@ func (r *Registry) recordDisplacedVM(client Client) {
 	r.recordExitStatus()
 	vms := slices.DeleteFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Name == client.VMName })
 	vm := r.record.VM
-	if vm.Name != "" && vm.Name != client.VMName && !vm.IsSuperseded && r.record.StaysOff && (vm.HasUnplugged || vm.isExiting() || !vm.isRunning()) {
+	if vm.Name != "" && vm.Name != client.VMName && !vm.IsSuperseded && r.record.StaysOff && (vm.HasUnplugged || vm.isExiting() || !vm.IsRunning()) {
 		vms = append(vms, displacedVM{
 			Process: vm.Process, Name: vm.Name, HasCrashed: r.hasVMCrashed(), mayNotHaveStarted: r.mayVMNotHaveStarted(), hasFailed: r.record.HasVMFailed,
 		})
@@ -48,7 +48,7 @@ func (r *Registry) removeDisplacedVM(name string) {
 
 // removeRunningDisplacedVMs precedes the node's stop of all VMs, which would otherwise leave those off.
 func (r *Registry) removeRunningDisplacedVMs() {
-	r.record.DisplacedVMs = slices.DeleteFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.isRunning() && !vm.isExiting() })
+	r.record.DisplacedVMs = slices.DeleteFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.IsRunning() && !vm.isExiting() })
 }
 
 // ListDisplacedVMs returns the VMs that had left the volume when another VM took it in this term.

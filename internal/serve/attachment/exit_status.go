@@ -16,7 +16,7 @@ func (r *Registry) watchLatestVM() {
 		if fd, err := unix.PidfdOpen(vm.PID, 0); err == nil {
 			r.vmPIDFD = os.NewFile(uintptr(fd), "pidfd")
 		}
-		if !vm.isRunning() { // Its ID may have been reused.
+		if !vm.IsRunning() { // Its ID may have been reused.
 			r.closeVMPIDFD()
 		}
 	}

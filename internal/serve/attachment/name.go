@@ -18,3 +18,6 @@ func ParseName(text string) (name string, isQualified bool) {
 	name, _, isQualified = strings.Cut(text, idSeparator)
 	return name, isQualified
 }
+
+// TokenSeparator precedes the token in an export's name. It has the properties of idSeparator.
+const TokenSeparator = "~"

@@ -63,10 +63,10 @@ func ListProcesses(volatileDirectory string) (p Processes) {
 	}
 	for name, loaded := range readRecords(volatileDirectory) {
 		for _, process := range slices.Concat(loaded.Writers, loaded.Fenced, loaded.FencedVhost) {
-			addIf(&p.Attached, process, !slices.Contains(p.Detached, process.PID) && process.isRunning())
+			addIf(&p.Attached, process, !slices.Contains(p.Detached, process.PID) && process.IsRunning())
 		}
 		current := loaded.Owner
-		if current == nil || !current.isRunning() {
+		if current == nil || !current.IsRunning() {
 			continue
 		}
 		addIf(&p.Owners, current.Process, !current.HasDetached)

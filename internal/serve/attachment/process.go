@@ -30,7 +30,8 @@ type Process struct {
 	StartTime uint64 `json:"start"`
 }
 
-func (p Process) isRunning() bool {
+// IsRunning is true if that cannot be decided.
+func (p Process) IsRunning() bool {
 	if p.PID == 0 || errors.Is(unix.Kill(p.PID, 0), unix.ESRCH) {
 		return false
 	}
@@ -68,10 +69,10 @@ type Client struct {
 	UsesQualifiedName bool
 	// IsRestored means that an earlier daemon has accepted the NBD connection.
 	IsRestored bool
-	// IsForwarded means that an NBD client negotiates as QEMU does, but that its process may be a proxy.
-	IsForwarded bool
-	// Token is the result of CutToken for the export name of an NBD client.
-	Token string
+	// IsIncoming means that the program has QEMU's option to receive a saved state.
+	IsIncoming bool
+	// NeedsURI means that an NBD client negotiates as QEMU does, but that its process is hidden, or may be a proxy.
+	NeedsURI bool
 
 	isLibnbdTool bool
 }
@@ -79,7 +80,7 @@ type Client struct {
 // IdentifyNBDClient is IdentifyClient for a client that has selected base:allocation if hasAllocationContext, as QEMU always does.
 func IdentifyNBDClient(pid int, hasAllocationContext bool) Client {
 	client := IdentifyClient(pid)
-	client.IsForwarded = hasAllocationContext && !client.Reconnects && !client.isLibnbdTool
+	client.NeedsURI = hasAllocationContext && (client.StartTime == 0 || !client.Reconnects && !client.isLibnbdTool)
 	return client
 }
 
@@ -99,6 +100,7 @@ func IdentifyClient(pid int) Client {
 	executable, _ := process.Executable()
 	arguments, _ := process.CmdLine()
 	client.IsLibvirtDomain = slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "guest=") })
+	client.IsIncoming = slices.Contains(arguments, "-incoming") || slices.Contains(arguments, "--incoming")
 	client.VMName = parseVMName(arguments)
 	for _, path := range append([]string{status.Comm, executable}, arguments[:min(1, len(arguments))]...) {
 		name := filepath.Base(path)

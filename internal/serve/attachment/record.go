@@ -51,12 +51,7 @@ type record struct {
 	// DetachedOwner is nil, or the one of Fenced that may attach again until a tool writes.
 	DetachedOwner *detachedOwner `json:"detached_owner,omitempty"`
 	// FencedVhost lists the vhost-user owners of earlier generations that could otherwise reconnect as a new VM.
-	FencedVhost []Process        `json:"fenced_vhost,omitempty"`
-	Forwarded   forwardedWriters `json:"forwarded,omitzero"`
-	// Stops lists the latest instants at which a VM may have been saved, oldest first.
-	Stops []deviceStop `json:"stops,omitempty"`
-	// TermWriteCount is the write count with which this term began.
-	TermWriteCount uint64 `json:"term_write_count,omitzero"`
+	FencedVhost []Process `json:"fenced_vhost,omitempty"`
 }
 
 type latestVM struct {
@@ -90,11 +85,10 @@ func (r *record) fenceClients() {
 	if last := r.Owner; last != nil && !last.UsesNBD && !last.HasDetached && !r.IsStarting && (last.LacksStamp || last.IsHypervisor) {
 		r.FencedVhost = append(r.FencedVhost, last.Process)
 	}
-	r.Forwarded.endGeneration()
 }
 
 func (r *record) removeExitedProcesses() {
-	hasExited := func(process Process) bool { return !process.isRunning() }
+	hasExited := func(process Process) bool { return !process.IsRunning() }
 	r.Writers, r.Fenced = slices.DeleteFunc(r.Writers, hasExited), slices.DeleteFunc(r.Fenced, hasExited)
 	r.FencedVhost = slices.DeleteFunc(r.FencedVhost, hasExited)
 	maps.DeleteFunc(r.ExtraConnections, func(pid, count int) bool {

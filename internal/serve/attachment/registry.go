@@ -10,15 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"twindisk/internal/control/clienthistory"
 	"twindisk/internal/platform/store"
 )
 
@@ -28,8 +24,6 @@ const (
 	reconnectTimeout = 10 * time.Second
 	// drainTimeout bounds the wait for the requests of an owner that has closed its socket.
 	drainTimeout = 5 * time.Second
-	// minWarningInterval limits the log of a client that reconnects indefinitely.
-	minWarningInterval = 10 * time.Second
 )
 
 // ErrFenced refuses a client whose generation has ended.
@@ -49,11 +43,7 @@ type Options struct {
 	Volatile store.VolatileStore
 	// VolatileDirectory is the directory of Volatile, which also holds the stop request and the list of users.
 	VolatileDirectory string
-	// ForwardedDirectory outlives a reboot, and holds the markers of forwarded clients. If it is empty, there are none.
-	ForwardedDirectory string
-	// History may be nil.
-	History *clienthistory.Store
-	Logger  *slog.Logger
+	Logger            *slog.Logger
 }
 
 // Registry holds the attachments of one volume. Any goroutine may call its methods, which may block.
@@ -61,9 +51,6 @@ type Registry struct {
 	options Options
 	ctx     context.Context
 	cancel  context.CancelFunc
-
-	// markerMutex is held during the I/O on the marker of forwarded clients. It precedes mutex, which a hung disk must not block.
-	markerMutex sync.Mutex
 
 	mutex    sync.Mutex
 	region   recordRegion
@@ -77,19 +64,17 @@ type Registry struct {
 	// staleOwner is the hypervisor that owned the volume in an earlier term, if Open has ended that term.
 	staleOwner Process
 	// writeCount lies in writeCountRegion, unless that is nil.
-	writeCount        *atomic.Uint64
-	writeCountRegion  []byte
-	tokenWarningLimit rate.Sometimes
+	writeCount       *atomic.Uint64
+	writeCountRegion []byte
 	// nbdVM is the latest VM that has attached to this daemon over NBD, and nbdVMWriteCount is writeCount at that time.
 	nbdVM           Process
 	nbdVMWriteCount uint64
-	stopWatch       stopWatch
 }
 
 // Load returns the record under options.Name as it is, for a volume that is not exported. No client may connect to the result.
 func Load(options Options) *Registry {
 	r := &Registry{options: options, sessions: map[*session]struct{}{}, reconnectDeadline: time.Now().Add(reconnectTimeout)}
-	r.writeCount, r.tokenWarningLimit.Interval = new(atomic.Uint64), minWarningInterval
+	r.writeCount = new(atomic.Uint64)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.users = readUsers(r.getUsersPath())
 	var err error
@@ -105,11 +90,7 @@ func (r *Registry) mapRecord() (record, error) {
 		return record{}, err
 	}
 	r.region = region
-	loaded, err := r.region.load()
-	if loaded.Generation == (Generation{}) {
-		loaded.Forwarded = r.loadForwardedMarker()
-	}
-	return loaded, err
+	return r.region.load()
 }
 
 // retryLoad maps the record if Load could not. If a client has had the volume meanwhile, the stored clients are stale.
@@ -127,7 +108,7 @@ func (r *Registry) retryLoad() {
 		return
 	}
 	stored.fenceClients()
-	r.record.Fenced, r.record.Forwarded = append(r.record.Fenced, stored.Fenced...), stored.Forwarded
+	r.record.Fenced = append(r.record.Fenced, stored.Fenced...)
 	r.record.FencedVhost = append(r.record.FencedVhost, stored.FencedVhost...)
 	r.storeOrWarn()
 }
@@ -156,8 +137,6 @@ func (r *Registry) resumeRecord() {
 		r.record.DisplacedVMs = nil
 		r.cancelSharingVMRestarts(matchAnyUser)
 		r.removeExitedUsers()
-		// The peer may have been written since the recorded stops. The step is random, so that the markers of stops differ between nodes and boots.
-		r.record.TermWriteCount = r.writeCount.Add(1 + rand.Uint64N(1<<16))
 		r.beginGeneration(Generation{Term: options.Term}, nil)
 	} else if r.record.ExpectsRestart && r.isStopRequested() { // No daemon has received ExpectStop.
 		r.record.StaysOff, r.record.ExpectsRestart = true, false
@@ -166,8 +145,6 @@ func (r *Registry) resumeRecord() {
 	if r.isStopRequested() {
 		r.cancelSharingVMRestarts(matchAnyUser)
 	}
-	r.updateForwardedHistory()
-	r.resumeStopWatch()
 	r.watchLatestVM()
 }
 
@@ -259,7 +236,7 @@ func (r *Registry) CloseForDeletion() error {
 	r.unmapRegion()
 	r.removeExitedUsers()
 	// A client that may still reconnect must not reach the next volume of this name.
-	if r.record.removeExitedProcesses(); len(r.record.Writers)+len(r.record.Fenced)+len(r.record.FencedVhost) == 0 && r.record.Forwarded == (forwardedWriters{}) {
+	if r.record.removeExitedProcesses(); len(r.record.Writers)+len(r.record.Fenced)+len(r.record.FencedVhost) == 0 {
 		_ = r.options.Volatile.Remove(r.getRegionName()) // A remaining record names another volume ID.
 		_ = r.options.Volatile.Remove(r.options.Name + writeCountSuffix)
 	}
@@ -297,7 +274,6 @@ func (r *Registry) beginNextGeneration(next *owner) {
 
 func (r *Registry) storeRecord() error {
 	r.record.removeExitedProcesses()
-	r.updateForwardedHistory()
 	return r.region.store(r.record)
 }
 
@@ -318,7 +294,7 @@ func (r *Registry) isOwned() bool {
 	switch {
 	case session != nil && !current.UsesNBD: // Its queues are served until the session is closed.
 		return true
-	case current.PID != 0 && !current.isRunning():
+	case current.PID != 0 && !current.IsRunning():
 		return false
 	}
 	return session != nil || current.IsHypervisor || time.Now().Before(r.reconnectDeadline)

@@ -83,10 +83,10 @@ func TestIdentifyClient(t *testing.T) {
 	} {
 		client, exit := startClient(t, program)
 		require.Equal(t, expected, [2]bool{client.IsHypervisor, client.Reconnects}, program)
-		require.True(t, client.isRunning())
-		require.False(t, Process{PID: client.PID, StartTime: client.StartTime + 1}.isRunning(), "a reused process ID")
+		require.True(t, client.IsRunning())
+		require.False(t, Process{PID: client.PID, StartTime: client.StartTime + 1}.IsRunning(), "a reused process ID")
 		exit()
-		require.False(t, client.isRunning())
+		require.False(t, client.IsRunning())
 	}
 }
 

@@ -18,8 +18,6 @@ type session struct {
 	// isEnding, if not nil, reports that the socket is closed, so that Close follows.
 	isEnding func() bool
 	closed   chan struct{}
-	// firstStart is nil unless a new vhost-user VM has started a queue, and has not stopped its device since.
-	firstStart *firstStart
 }
 
 func (r *Registry) addSession(client Client, isEnding func() bool) *session {
@@ -38,14 +36,10 @@ func (s *session) GetContext() context.Context { return s.registry.ctx }
 // ended the connection, and does not reconnect by itself.
 func (s *session) Close(hasDetached bool) {
 	r := s.registry
-	if hasDetached && s.client.IsForwarded && s.isGranted.Load() {
-		defer r.removeUnusedForwardedMarker()
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer close(s.closed)
 	delete(r.sessions, s)
-	r.markStaleStops()
 	if hasDetached && (s.isGranted.Load() || s.isEnding == nil) { // A vhost-user client without a grant has no disk yet, or reconnects.
 		r.recordDetachment(s.client)
 	}
@@ -54,10 +48,6 @@ func (s *session) Close(hasDetached bool) {
 			r.recordDisplacedDisconnect(s.client.Process)
 		}
 		return
-	}
-	if hasDetached && s.client.IsForwarded {
-		r.record.Forwarded.OpenCount--
-		r.storeOrWarn()
 	}
 	if hasDetached && r.record.removeConnection(s.client) {
 		r.storeOrWarn()
@@ -74,41 +64,22 @@ func (s *session) Close(hasDetached bool) {
 			r.record.IsDiskRunning = false
 		}
 		if r.isLatestVM(s.client) {
-			r.record.VM.HasUnplugged = !r.record.IsDiskRunning && !s.client.isExiting() && s.client.isRunning()
+			r.record.VM.HasUnplugged = !r.record.IsDiskRunning && !s.client.isExiting() && s.client.IsRunning()
 		}
 		r.storeOrWarn()
 	}
 }
 
 // NBDSession is an NBD connection. It is read-only unless IsGranted.
-type NBDSession struct {
-	*session
-	// LacksToken means that a forwarded client may be stale, or could not be fenced, so that its writes fail.
-	LacksToken bool
-}
+type NBDSession struct{ *session }
 
 // ConnectNBD admits an NBD client. The protocol carries no identity, so a client that reconnects is known by its process.
 func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
-	if client.IsForwarded {
-		r.markerMutex.Lock()
-		defer r.markerMutex.Unlock()
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isWritable, err := r.checkNBDClient(client)
 	if err != nil {
 		return NBDSession{}, err
-	}
-	lacksMarker := false
-	if isWritable && client.IsForwarded {
-		if err := r.createForwardedMarker(); err != nil {
-			r.options.Logger.Warn("writes fail for a client that may be a QEMU behind a proxy, because it could not be fenced after a reboot", "pid", client.PID, "error", err)
-			lacksMarker = true
-		}
-		if isWritable, err = r.checkNBDClient(client); err != nil { // Another client may have come meanwhile.
-			return NBDSession{}, err
-		}
-		isWritable = isWritable && !lacksMarker
 	}
 	if isWritable {
 		if err := r.grantNBD(client); err != nil {
@@ -119,11 +90,7 @@ func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
 	s.isGranted.Store(isWritable)
 	r.recordAttachment(client, !isWritable)
 	r.removeDisplacedVM(client.VMName)
-	lacksToken := !isWritable && r.lacksToken(client)
-	if lacksToken {
-		r.logToken(client)
-	}
-	return NBDSession{s, lacksToken || lacksMarker}, nil
+	return NBDSession{s}, nil
 }
 
 // QueryNBD returns the outcome that ConnectNBD would have, and changes nothing.
@@ -147,7 +114,7 @@ func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 	case client.IsVM() && client.PID == 0:
 		return false, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced after a failover")
 	}
-	return (r.isOwner(client, true) || !r.isOwned()) && !r.lacksToken(client), nil
+	return (r.isOwner(client, true) || !r.isOwned()) && !client.NeedsURI, nil
 }
 
 // waitForEndingOwner lets a client follow a VM that has just closed its socket. It releases the mutex while it waits.
@@ -183,13 +150,6 @@ func (r *Registry) grantNBD(client Client) error {
 		}
 	case r.record.Owner != nil:
 		r.beginToolGeneration()
-	}
-	if client.IsForwarded {
-		r.record.Forwarded.OpenCount++
-		if err := r.storeRecord(); err != nil {
-			r.record.Forwarded.OpenCount--
-			return err
-		}
 	}
 	if !client.Reconnects && !client.IsVM() {
 		return nil
@@ -292,6 +252,13 @@ func (s VhostSession) Resume(stamp Stamp) error {
 	}
 	s.resumeOwnership(false)
 	return nil
+}
+
+// IsStarting reports that the volume's VM has never started a queue.
+func (s VhostSession) IsStarting() bool {
+	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
+	return s.registry.record.IsStarting
 }
 
 // GetStamp returns the stamp of a session that IsGranted.

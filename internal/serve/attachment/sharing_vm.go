@@ -9,7 +9,7 @@ import "slices"
 func (r *Registry) setSharingVMsExpectRestart() {
 	hasChanged := false
 	for index, u := range r.users {
-		if u.IsSharing && u.Name != "" && !u.HasDetached && u.isRunning() && !u.isExiting() {
+		if u.IsSharing && u.Name != "" && !u.HasDetached && u.IsRunning() && !u.isExiting() {
 			r.users[index].ExpectsRestart, hasChanged = true, true
 		}
 	}
@@ -37,7 +37,7 @@ func (r *Registry) ListRestartingVMs() (states []VMState) {
 	defer r.mutex.Unlock()
 	for _, u := range r.users {
 		if u.ExpectsRestart {
-			states = append(states, VMState{Process: u.Process, Name: u.Name, ExpectsRestart: true, HasExited: !u.isRunning()})
+			states = append(states, VMState{Process: u.Process, Name: u.Name, ExpectsRestart: true, HasExited: !u.IsRunning()})
 		}
 	}
 	return states

@@ -1,7 +1,6 @@
 package attachment
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,84 +33,6 @@ func TestVhostClientThatHasLostItsVolumeIsNoNewVM(t *testing.T) {
 			f.crashAndRestart()
 			require.Equal(t, test.isRefused, f.connectVhost(client).AttachNew() != nil, "%+v", test)
 		}
-	}
-}
-
-func TestForwardedClientIsFencedWhateverItsProcess(t *testing.T) {
-	f := newFixture(t)
-	newConnection := func() Client { return IdentifyNBDClient(f.newClient("socat").PID, true) }
-	f.connectNBD(newConnection(), true).Close(false)
-	f.attachVhost(f.newClient("qemu-kvm")).Close(true)
-	f.connectNBD(newConnection(), false)
-	f.connectNBD(IdentifyNBDClient(f.newClient("nbdcopy").PID, true), true).Close(true)
-	f.connectNBD(IdentifyNBDClient(f.newClient("fio").PID, false), true)
-}
-
-func TestForwardedReaderThatHasDetachedLeavesTheNameUsable(t *testing.T) {
-	readers, client := SnapshotReaders{Path: filepath.Join(t.TempDir(), "readers")}, Client{IsForwarded: true}
-	require.NoError(t, readers.AdmitClient(client, "vm@s", "11111111"))
-	require.NoError(t, readers.DetachClient(client, "vm@s", "11111111"))
-	for range 2 {
-		require.NoError(t, readers.AdmitClient(client, "vm@s", "22222222"))
-	}
-	require.NoError(t, readers.DetachClient(client, "vm@s", "22222222"))
-	require.ErrorContains(t, readers.AdmitClient(client, "vm@s", "33333333"), "vm@s~33333333")
-}
-
-// startVM attaches a new VM whose queues start at positions.
-func (f *fixture) startVM(positions ...uint16) (VhostSession, error) {
-	session := f.attachVhost(f.newClient("qemu-kvm"))
-	for index, position := range positions {
-		if _, err := session.CheckQueueStart(index, position, 0); err != nil {
-			require.False(f.t, session.IsGranted())
-			return session, err
-		}
-		session.SetDiskRunning(true)
-	}
-	return session, nil
-}
-
-// runVM starts a VM at start, writes writeCount times, and saves it at stop.
-func (f *fixture) runVM(start []uint16, writeCount uint64, stop ...uint16) {
-	session, err := f.startVM(start...)
-	require.NoError(f.t, err)
-	f.GetWriteCount().Add(writeCount)
-	session.RecordStop(stop, 0, 4096)
-	session.Close(true)
-}
-
-func TestRestoredVMIsAdmittedOnlyWithoutALaterWrite(t *testing.T) {
-	boot, saved := []uint16{0, 0}, []uint16{5, 0}
-	changeTerm := func(f *fixture) {
-		f.nextOptions.Term++
-		f.crashAndRestart()
-	}
-	for name, test := range map[string]struct {
-		afterSave func(*fixture)
-		restored  []uint16
-		expected  error
-	}{
-		"unchanged": {func(*fixture) {}, saved, nil},
-		"other VMs have only read": {func(f *fixture) {
-			for position := range uint16(2 * maxStopCount) {
-				f.runVM(boot, 0, 100+position, 0)
-			}
-		}, saved, nil},
-		"another VM has written":         {func(f *fixture) { f.runVM(boot, 1, 9, 0) }, saved, ErrStaleSave},
-		"a tool has written":             {func(f *fixture) { f.GetWriteCount().Add(1) }, saved, ErrStaleSave},
-		"restored before, on one queue":  {func(f *fixture) { f.runVM(saved, 1, 5, 1) }, saved, ErrStaleSave},
-		"the peer has served":            {changeTerm, saved, ErrStaleSave},
-		"saved on the peer":              {changeTerm, []uint16{77, 3}, nil},
-		"saved on the peer, and written": {func(f *fixture) { changeTerm(f); f.runVM(boot, 1, 9, 0) }, []uint16{77, 3}, ErrStaleSave},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			f.runVM(boot, 3, saved...)
-			test.afterSave(f)
-			f.crashAndRestart()
-			_, err := f.startVM(test.restored...)
-			require.Equal(t, test.expected, err)
-		})
 	}
 }
 

@@ -36,7 +36,7 @@ type Stop map[string]Process
 func BeginStop(volatileDirectory string) (stop Stop, err error) {
 	stop, command := Stop{}, IdentifyClient(os.Getpid()).Process
 	for name, loaded := range readRecords(volatileDirectory) {
-		if loaded.VM.isRunning() {
+		if loaded.VM.IsRunning() {
 			path := filepath.Join(volatileDirectory, name+stopRequestSuffix)
 			stop[path] = loaded.VM.Process
 			err = errors.Join(err, stopRequest{VM: loaded.VM.Process, Command: &command}.write(path))
@@ -48,7 +48,7 @@ func BeginStop(volatileDirectory string) (stop Stop, err error) {
 // Finish makes the requests for the VMs that have exited, or are exiting, permanent. The others end with this process.
 func (stop Stop) Finish() (err error) {
 	for path, vm := range stop {
-		if vm.isExiting() || !vm.isRunning() {
+		if vm.isExiting() || !vm.IsRunning() {
 			err = errors.Join(err, stopRequest{VM: vm}.write(path))
 		}
 	}
@@ -59,5 +59,5 @@ func (stop Stop) Finish() (err error) {
 func (r *Registry) isStopRequested() bool {
 	var request stopRequest
 	content, err := os.ReadFile(filepath.Join(r.options.VolatileDirectory, r.options.Name+stopRequestSuffix))
-	return err == nil && json.Unmarshal(content, &request) == nil && request.VM == r.record.VM.Process && (request.Command == nil || request.Command.isRunning())
+	return err == nil && json.Unmarshal(content, &request) == nil && request.VM == r.record.VM.Process && (request.Command == nil || request.Command.IsRunning())
 }

@@ -52,7 +52,7 @@ func listRunningUsers(volatileDirectory string) map[string][]user {
 	entries, _ := os.ReadDir(volatileDirectory) // It is missing until the node has started.
 	for _, entry := range entries {
 		if name, hasSuffix := strings.CutSuffix(entry.Name(), usersSuffix); hasSuffix {
-			users[name] = slices.DeleteFunc(readUsers(filepath.Join(volatileDirectory, entry.Name())), func(u user) bool { return !u.isRunning() })
+			users[name] = slices.DeleteFunc(readUsers(filepath.Join(volatileDirectory, entry.Name())), func(u user) bool { return !u.IsRunning() })
 		}
 	}
 	return users
@@ -66,13 +66,13 @@ func (r *Registry) updateUser(client Client, change func(*user)) {
 	previous := slices.Clone(r.users)
 	index := slices.IndexFunc(r.users, func(u user) bool { return u.Process == client.Process })
 	if index < 0 {
-		r.users = slices.DeleteFunc(r.users, func(u user) bool { return !u.isRunning() && !u.ExpectsRestart && !r.isSharingVMUnreplaced(u) })
+		r.users = slices.DeleteFunc(r.users, func(u user) bool { return !u.IsRunning() && !u.ExpectsRestart && !r.isSharingVMUnreplaced(u) })
 		index, r.users = len(r.users), append(r.users, user{Process: client.Process})
 	}
 	change(&r.users[index])
 	if changed := r.users[index]; changed.IsReader && !changed.HasDetached {
 		for index, other := range r.users {
-			r.users[index].IsSharing = other.IsSharing || !other.HasDetached && other.isRunning()
+			r.users[index].IsSharing = other.IsSharing || !other.HasDetached && other.IsRunning()
 		}
 	}
 	if !slices.Equal(r.users, previous) {
@@ -94,7 +94,7 @@ func (r *Registry) isSharingVMUnreplaced(u user) bool {
 
 func (r *Registry) removeExitedUsers() {
 	count := len(r.users)
-	if r.users = slices.DeleteFunc(r.users, func(u user) bool { return !u.isRunning() }); len(r.users) < count {
+	if r.users = slices.DeleteFunc(r.users, func(u user) bool { return !u.IsRunning() }); len(r.users) < count {
 		r.storeUsers()
 	}
 }
@@ -119,7 +119,7 @@ func (r *Registry) storeUsers() {
 
 // importOwner lists the owner of a record of format 3, which has no users.
 func (r *Registry) importOwner() {
-	if current := r.record.Owner; len(r.users) == 0 && current != nil && current.isRunning() {
+	if current := r.record.Owner; len(r.users) == 0 && current != nil && current.IsRunning() {
 		r.updateUser(Client{Process: current.Process, IsHypervisor: current.IsHypervisor}, func(u *user) { u.HasDetached = current.HasDetached })
 	}
 }

@@ -49,12 +49,12 @@ func (r *Registry) GetVMState() VMState {
 		IsSuperseded:         r.record.VM.IsSuperseded,
 		SharingProcesses:     sharingProcesses,
 		IsHypervisorAttached: isOwned && current.IsHypervisor,
-		HasExited:            !isOwned && (current == nil || !current.isRunning()),
+		HasExited:            !isOwned && (current == nil || !current.IsRunning()),
 		HasCrashed:           r.hasVMCrashed(),
 		ExpectsRestart:       r.record.ExpectsRestart,
 		StaysOff:             r.record.StaysOff,
 		MayNotHaveStarted:    r.mayVMNotHaveStarted(),
-		HasStaleVM:           r.staleOwner.isRunning(),
+		HasStaleVM:           r.staleOwner.IsRunning(),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/fifo"
 	"twindisk/internal/serve/token"
 )
@@ -111,6 +112,9 @@ func (r *Router) Submit(request *block.Request) {
 	r.lastSequence++
 	op.sequence, op.Token, op.Err = r.lastSequence, request.Token, nil
 	if op.device != nil && op.device == r.gate.GetDevice() && r.isLocal && !r.hasBacklog() {
+		if faultpoint.IsActive("no-freeze-copy") { // The front end has replaced the buffer.
+			op.Data = request.Data
+		}
 		r.startedCount++
 		r.gate.Submit(&op.Request)
 		return

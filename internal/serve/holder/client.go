@@ -81,6 +81,8 @@ type grant struct {
 	// OpenCount counts the connections that have not ended by request. A reconnection counts too, because it looks
 	// like a second connection beside one that has yet to reconnect.
 	OpenCount int `json:"open_count"`
+	// GuestSize is the capacity in bytes that the guest knows, or 0 if that is the volume's.
+	GuestSize int64 `json:"guest_size,omitzero"`
 
 	// sharedState is State for the volume's loop.
 	sharedState atomic.Uint32

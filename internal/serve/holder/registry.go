@@ -28,6 +28,7 @@ var (
 	ErrSecondary  = errors.New("the secondary serves only migration destinations and URIs of `volume attach`")
 	ErrUnknownURI = errors.New("the URI's attachment has ended: restart the client with one from `volume attach`")
 	ErrNoRoom     = errors.New("this node has too many clients")
+	errDemoted    = errors.New("this node is no longer the primary")
 	errExited     = errors.New("the client has exited")
 )
 
@@ -83,6 +84,19 @@ func Open(options Options) (*Registry, error) {
 		}
 	}
 	return r, nil
+}
+
+// IsNew reports that no daemon of this boot has called ImportVMs or had a client.
+func (r *Registry) IsNew() bool { return r.region.getLength() == 0 }
+
+// ImportVMs adds the VMs that a release without tokens has admitted. It precedes any other change.
+// Each gets its tokens when it reconnects, and needs no Load even if it was once restored.
+func (r *Registry) ImportVMs(vms []Identity) {
+	for _, vm := range vms {
+		vm.IsIncoming = false
+		r.clients = append(r.clients, &client{Identity: vm})
+	}
+	r.storeRecord()
 }
 
 // storeRecord must precede each call or reply that depends on a change.
@@ -153,7 +167,40 @@ func (r *Registry) Attach(t *task.Task, identity Identity, volumeID uint64) (*Se
 			return nil, err
 		}
 	}
+	if c.Kind == PlainTool {
+		c, g = r.mergePlainTool(c, g)
+	}
 	return r.newSession(c, g), nil
+}
+
+// mergePlainTool returns an earlier tool with the same grant if there is one, so that connections need no room.
+func (r *Registry) mergePlainTool(c *client, g *grant) (*client, *grant) {
+	for _, other := range r.clients {
+		shared := other.findGrant(g.VolumeID)
+		isConnectedTool := other.Kind == PlainTool && shared != nil && shared.sessionCount > 0
+		if isConnectedTool && shared.State == g.State && (g.State == refused || shared.Token == g.Token) {
+			r.removeGrant(c, g)
+			return other, shared
+		}
+	}
+	return c, g
+}
+
+// Detach ends the attachment of a VM that has closed the volume while it had no Session.
+func (r *Registry) Detach(process Process, volumeID uint64) {
+	if c := r.findClient(process); c != nil && c.findGrant(volumeID) != nil {
+		r.newSession(c, c.findGrant(volumeID)).Close(true)
+	}
+}
+
+// ListProcesses returns the known processes of the volume's clients.
+func (r *Registry) ListProcesses(volumeID uint64) (processes []Process) {
+	for _, c := range r.clients {
+		if c.hasProcess() && c.findGrant(volumeID) != nil {
+			processes = append(processes, c.Process)
+		}
+	}
+	return processes
 }
 
 func (r *Registry) addGrant(t *task.Task, c *client, volumeID uint64) (*grant, error) {
@@ -195,7 +242,7 @@ func (r *Registry) openGrant(t *task.Task, c *client, g *grant) error {
 	case err == nil:
 		g.Token = granted[0].Token
 		r.holdGrants(c, g)
-	case op == token.OpenTool && isRefusal(err):
+	case op == token.OpenTool && (isRefusal(err) || errors.Is(err, block.ErrUnavailable)): // Reads may still work.
 		g.setState(refused)
 		return nil
 	}
@@ -237,6 +284,15 @@ func (r *Registry) removeGrant(c *client, removed *grant) {
 	r.storeRecord()
 }
 
+// FenceClients ends every attachment of this node, for clients that may not follow a role change.
+func (r *Registry) FenceClients() {
+	for _, c := range slices.Clone(r.clients) {
+		for _, g := range c.listGrants(held, standby, loaded, saved) {
+			r.loseGrant(c, g, errDemoted)
+		}
+	}
+}
+
 // CreateURI returns a token with which any client of this node may write to the volume, until a VM, a later URI or
 // a tool of the other node replaces it, or this node reboots.
 func (r *Registry) CreateURI(t *task.Task, volumeID uint64) (block.Token, error) {
@@ -271,7 +327,7 @@ func (r *Registry) AdmitSnapshotReader(identity Identity, exportName, snapshotID
 	case presentedID != "":
 		return fmt.Errorf("the ID %.40q names an earlier snapshot called %s", presentedID, exportName)
 	case !identity.hasProcess() && !faultpoint.IsActive("unidentified-client-reads-any-snapshot"):
-		return fmt.Errorf("a client behind a proxy must open the snapshot %s by its ID %s", exportName, snapshotID)
+		return fmt.Errorf("a client behind a proxy must open this snapshot as %s~%s", exportName, snapshotID)
 	}
 	c, err := r.admitClient(identity)
 	switch {
@@ -279,8 +335,8 @@ func (r *Registry) AdmitSnapshotReader(identity Identity, exportName, snapshotID
 		return err
 	case c.Snapshots[exportName] == snapshotID:
 		return nil
-	case c.Snapshots[exportName] != "":
-		return fmt.Errorf("process %d has read an earlier snapshot %s: restart it", c.Process.PID, exportName)
+	case c.Snapshots[exportName] != "" && !faultpoint.IsActive("reconnect-to-later-snapshot"):
+		return fmt.Errorf("process %d has read an earlier snapshot called %s: restart it", c.Process.PID, exportName)
 	case !r.hasRoom() || len(exportName) > maxNameLength:
 		return ErrNoRoom
 	case c.Snapshots == nil:

@@ -30,8 +30,25 @@ func (s *Session) IsWritable() bool {
 	return state != refused && state != lost
 }
 
-// GetSavedSize returns the capacity in bytes that the guest knew at its latest save, or 0.
-func (s *Session) GetSavedSize() int64 { return s.grant.Size }
+// TakeSavedSize returns the capacity in bytes that the guest knew at its latest save, once after its claim, or else 0.
+func (s *Session) TakeSavedSize() (size int64) {
+	if s.grant.State == held && s.grant.Size != 0 {
+		size, s.grant.Size = s.grant.Size, 0
+		s.registry.storeRecord()
+	}
+	return size
+}
+
+// Fence ends the client's attachments because of reason.
+func (s *Session) Fence(reason error) { s.registry.loseGrant(s.client, s.grant, reason) }
+
+// RecordGuestSize follows each read of the capacity. A paused guest does not learn of a resize.
+func (s *Session) RecordGuestSize(size int64) {
+	if s.grant.GuestSize != size {
+		s.grant.GuestSize = size
+		s.registry.storeRecord()
+	}
+}
 
 // Close follows the connection's last request. hasDetached means that the client has ended the connection by request,
 // and so does not reconnect. Otherwise its attachment lasts until its process exits.
@@ -43,7 +60,7 @@ func (s *Session) Close(hasDetached bool) {
 		s.registry.storeRecord()
 	}
 	isUnused := hasDetached && g.sessionCount == 0 && g.OpenCount == 0
-	if c.Kind == PlainTool || c.hasProcess() && isUnused && !c.isLostVM() {
+	if c.Kind == PlainTool && g.sessionCount == 0 || c.hasProcess() && isUnused && !c.isLostVM() {
 		s.registry.removeGrant(c, g)
 	}
 }
@@ -146,8 +163,9 @@ func (d *Device) Submit(request *block.Request) {
 	}
 }
 
-// Release implements block.Device.
+// Release implements block.Device. It clears the token, because a client without a Device may reuse request.
 func (d *Device) Release(request *block.Request) {
+	request.Token = block.Token{}
 	if request.DeviceState != d {
 		d.backend.Release(request)
 		return

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +20,8 @@ const (
 )
 
 // ErrNotLoaded refuses an incoming VM that uses a disk without a Load.
-var ErrNotLoaded = errors.New("the VM's saved state has no save IDs, so its volumes may have changed: boot it instead")
+var ErrNotLoaded = errors.New("the VM's saved state has no save IDs, so its volumes may have changed: boot it instead, " +
+	"or if none was written since the save, run `twindisk volume allow-restore` and restore it again")
 
 // savedState is the node's part of a migration stream or a save file. It holds no token.
 type savedState struct {
@@ -66,7 +68,7 @@ func (r *Registry) PrepareTransfer(t *task.Task, process Process) error {
 		r.loseGrant(c, grants[0], err)
 	}
 	for index, result := range stored {
-		grants[index].SaveID, grants[index].Size = result.SaveID, result.Size
+		grants[index].SaveID, grants[index].Size = result.SaveID, cmp.Or(grants[index].GuestSize, result.Size)
 	}
 	r.storeRecord()
 	return err
@@ -110,7 +112,7 @@ func (r *Registry) Load(t *task.Task, identity Identity, data []byte) error {
 		r.loseGrant(c, grants[0], err)
 	case err == nil:
 		for index, g := range grants {
-			g.Grant = proofs[index]
+			g.Grant, g.GuestSize = proofs[index], proofs[index].Size
 		}
 		c.IsIncoming = false
 		setStates(grants, loaded)

@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -110,7 +111,8 @@ func newConnection(session session, account *account, isSuspended *atomic.Bool) 
 func (c *connection) start(fd int) {
 	c.account.connections[c] = struct{}{}
 	c.fd, c.socket = fd, socket.Open(c.loop, fd, c.handleSocketEvent)
-	c.device = c.export.Barrier.NewConnection(c.export.Device, drain.Client{FD: fd, IsGranted: c.export.IsWritable, IsClosed: c.isClosedByClient})
+	backend := cmp.Or(c.export.ClientDevice, c.export.Device)
+	c.device = c.export.Barrier.NewConnection(backend, drain.Client{FD: fd, IsGranted: c.export.IsWritable, IsClosed: c.isClosedByClient})
 	c.updateWorkingSet()
 }
 

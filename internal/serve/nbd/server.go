@@ -67,6 +67,8 @@ type Export struct {
 	// Loop owns Device, and must run until Release.
 	Loop   *eventloop.Loop
 	Device block.Device
+	// ClientDevice, if not nil, takes this connection's requests, and leads to Device. Limits apply to each Device.
+	ClientDevice block.Device
 	// Barrier is shared by all connections to Device. A read-only Device needs none.
 	Barrier *drain.Barrier
 	// Size is the capacity in bytes for the lifetime of the connection.

@@ -247,7 +247,7 @@ func (m *Manager) Open(volumeName, name string) (Export, error) {
 
 func (e *entry) describe() admin.Snapshot {
 	described := admin.Snapshot{
-		Volume: e.volumeName, Name: e.name, State: admin.SnapshotReady, CreationTime: e.creationTime,
+		Volume: e.volumeName, Name: e.name, ID: e.id, State: admin.SnapshotReady, CreationTime: e.creationTime,
 		Size: e.size, UsedBytes: e.scratch.usedBytes.Load(), SpaceBytes: e.spaceBytes,
 	}
 	if failure := e.getFailure(); failure != nil {

@@ -28,7 +28,9 @@ type Options struct {
 	TakeoverTimeout time.Duration
 	// IsServing reports that this node serves, and that no other node can.
 	IsServing func() bool
-	Logger    *slog.Logger
+	// ClientsFollowRole means that a secondary serves no client, so a promotion ends the peer's attachments at once.
+	ClientsFollowRole bool
+	Logger            *slog.Logger
 }
 
 // Export is a volume that the primary serves.
@@ -187,25 +189,32 @@ func (a *Arbiter) changeAttachments(
 		return Reply{}, block.ErrNotPrimary
 	}
 	// This first decision spares the holder's requests the wait for a locked gate.
-	if _, refusal := a.decideCall(node, call, volumes); refusal != nil {
+	decided, refusal := a.decideCall(node, call, volumes)
+	switch {
+	case refusal != nil:
 		return Reply{Refusal: refusal}, nil
+	case call.Op == OpenTool && !slices.ContainsFunc(volumes, func(v *volume) bool { return decided[v] != v.attachment }):
+		return buildReply(volumes), nil
 	}
 	defer a.lockVolumes(t, volumes)()
 	if isCancelled() || !a.isServing() {
 		return Reply{}, block.ErrNotPrimary
 	}
-	decided, refusal := a.decideCall(node, call, volumes)
+	decided, refusal = a.decideCall(node, call, volumes)
 	if refusal != nil {
 		return Reply{Refusal: refusal}, nil
 	}
 	if err := storeDecisions(t, volumes, decided, call.Op == Save); err != nil {
 		return Reply{}, err
 	}
-	var reply Reply
+	return buildReply(volumes), nil
+}
+
+func buildReply(volumes []*volume) (reply Reply) {
 	for _, v := range volumes {
 		reply.Grants = append(reply.Grants, Grant{v.ID, v.attachment.Token, v.attachment.SaveID, v.Device.Size()})
 	}
-	return reply, nil
+	return reply
 }
 
 func (a *Arbiter) decideCall(node block.NodeID, call Call, volumes []*volume) (map[*volume]Attachment, *Refusal) {

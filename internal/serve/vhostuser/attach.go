@@ -16,5 +16,5 @@ func (c *connection) requireGrant() error {
 	if !c.session.IsGranted() {
 		return errNotGranted
 	}
-	return nil
+	return c.acquireGrant()
 }

@@ -18,7 +18,13 @@ import (
 // Whatever can block, such as socket I/O, mmap and close, happens there. It
 // reaches its device only through the loop.
 type connection struct {
-	session    attachment.VhostSession
+	session attachment.VhostSession
+	client  attachment.Client
+	// grant is nil until the session is granted.
+	grant   Grant
+	backend *grantedDevice
+	// ctx ends with the connection.
+	ctx        context.Context
 	socket     *net.UnixConn
 	device     *device
 	acceptTime time.Time

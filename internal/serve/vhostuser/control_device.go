@@ -40,6 +40,12 @@ func (c *connection) getConfig(m *message) error {
 	if err := c.session.AttachNew(); err != nil {
 		return err
 	}
+	if err := c.acquireGrant(); err != nil {
+		return err
+	}
+	if c.grant != nil && header.Offset == 0 {
+		c.grant.RecordGuestSize(size)
+	}
 	m.setReply(header, space[header.Offset:][:header.Size])
 	return nil
 }

@@ -93,7 +93,7 @@ func (c *connection) setVringKick(m *message) error {
 	if err := c.requireGrant(); err != nil {
 		return err
 	}
-	if err := c.checkQueueStart(index); err != nil {
+	if err := c.claimVolume(index); err != nil {
 		return err
 	}
 	c.session.SetDiskRunning(true)
@@ -162,22 +162,14 @@ func (c *connection) stopQueue(index uint32) (nextAvailable uint16, err error) {
 	c.waitUntil(func() bool {
 		return stopping.isIdle() && (!stopping.canFetch() || !stopping.isMapped || c.device.isAborted)
 	})
-	var wasRunning bool
 	err = c.callOnLoop(func() error {
 		if c.device.isAborted || c.device.server.isSuspended.Load() || stopping.hasRecovered() {
 			return errors.New("the device failed or was suspended before its requests completed")
 		}
-		if err := stopping.storeStopMarker(c.device.server.options.Registry.GetWriteCount().Load()); err != nil {
-			return err
-		}
-		wasRunning = stopping.ring != nil
 		stopping.stop()
 		nextAvailable = stopping.config.BaseIndex
 		return nil
 	})
-	if wasRunning {
-		c.recordStop()
-	}
 	return nextAvailable, err
 }
 

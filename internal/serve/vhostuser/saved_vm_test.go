@@ -41,12 +41,3 @@ func TestValidSaveIsAdmittedIfItsGuestRunsBeforeTheQueueStarts(t *testing.T) {
 	require.NoError(t, e.restoreVM())
 	e.awaitCompletion()
 }
-
-func TestStaleSaveIsRefusedIfItsGuestRunsBeforeTheQueueStarts(t *testing.T) {
-	e := newFixture(t).attachFrontend()
-	e.saveVM()
-	e.registryOptions.Term += 2
-	e.restartServer()
-	require.Error(t, e.restoreVM())
-	e.waitForLog("restored from a save")
-}

@@ -56,6 +56,10 @@ type Options struct {
 	Serial string
 	// Registry decides which front end may attach.
 	Registry *attachment.Registry
+	// AcquireGrant, if not nil, is called once Registry has admitted a front end. Its error ends the connection.
+	AcquireGrant func(ctx context.Context, client attachment.Client) (Grant, error)
+	// ReleaseGrant, if not nil, is called if the owner detaches before this connection has acquired its Grant.
+	ReleaseGrant func(client attachment.Client)
 	// CheckUser, if not nil, is called first for each new connection, and its error refuses it.
 	CheckUser func(userID int) error
 	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
@@ -237,10 +241,12 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 		return nil, err
 	}
 	ctx, disconnect := context.WithCancelCause(ctx)
-	backend := s.options.Barrier.NewConnection(s.options.Device, drain.Client{FD: fd, IsGranted: session.IsGranted, IsClosed: isClosed})
+	granted := &grantedDevice{Device: s.options.Device, volume: s.options.Device}
+	backend := s.options.Barrier.NewConnection(granted, drain.Client{FD: fd, IsGranted: session.IsGranted, IsClosed: isClosed})
 	c := &connection{
 		session: session, socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(), peerPID: peerPID,
 		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]guestRegion{}, isStored: isStored,
+		client: client, backend: granted, ctx: ctx,
 	}
 	if isStored && !source.isRestored {
 		if err := s.options.Store.Add(s.getStoreName(), fd, strconv.AppendBool(nil, source.isQualified)); err != nil {
@@ -261,7 +267,13 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 		defer s.hypervisor.Store(nil)
 		cause := c.serve(ctx, source.items)
 		isClosedByPeer := errors.Is(cause, io.EOF) || errors.Is(cause, unix.ECONNRESET) || errors.Is(cause, unix.EPIPE)
-		session.Close(isClosedByPeer && !s.isSuspended.Load())
+		hasDetached := isClosedByPeer && !s.isSuspended.Load()
+		if c.grant != nil {
+			c.grant.Close(hasDetached)
+		} else if hasDetached && session.IsGranted() && s.options.ReleaseGrant != nil {
+			s.options.ReleaseGrant(client)
+		}
+		session.Close(hasDetached)
 		if isClosedByPeer || errors.Is(cause, context.Canceled) {
 			s.options.Logger.Debug("vhost-user connection closed", "pid", peerPID)
 		} else if errors.Is(cause, errStaleMemory) {

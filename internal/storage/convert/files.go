@@ -136,6 +136,19 @@ func (c *converter) listOldPaths() ([]string, error) {
 	return append(volumePaths, groupPaths...), errors.Join(volumeErr, groupErr)
 }
 
+// removeClientHistories removes what format 4 has stored of saved VMs and of clients behind a proxy. It blocks.
+func (c *converter) removeClientHistories() {
+	for _, directory := range []string{c.getPath("clients"), c.getPath("../forwarded")} {
+		paths, err := c.listPaths(directory, func(string) bool { return true })
+		for _, path := range append(paths, directory) {
+			err = errors.Join(err, c.Files.Remove(path))
+		}
+		if err != nil {
+			c.Logger.Warn("cannot remove a directory that is no longer used", "path", directory, "error", err)
+		}
+	}
+}
+
 // requireNoOldFiles concerns a directory without a superblock. The group log may hold writes that its images lack.
 func (c *converter) requireNoOldFiles(t *task.Task) error {
 	return t.Offload(func() error {
@@ -177,6 +190,7 @@ func (c *converter) finish() error {
 	if err := c.rewriteCatalog(); err != nil {
 		return err
 	}
+	c.removeClientHistories()
 	for _, path := range append([]string{c.getPath(reserveName)}, oldPaths...) {
 		if id, isLog := strings.CutSuffix(filepath.Base(path), ".log"); isLog {
 			if err := c.Volatile.Remove(id + ".tail"); err != nil {

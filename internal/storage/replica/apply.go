@@ -51,6 +51,8 @@ func (r *Replica) applyEntry(e *entry) {
 		r.state.OwnSeriesStart = cmp.Or(r.state.OwnSeriesStart, uint64(e.position))
 	case kindSharedSeries:
 		r.state.OwnSeriesStart = 0
+	case kindAttachment:
+		r.state.Attachment = volumestate.Attachment{Value: *e.attachment, Position: uint64(e.position)}
 	case kindAdvance:
 	}
 }

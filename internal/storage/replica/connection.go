@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
@@ -19,7 +20,8 @@ type Summary struct {
 	// SharedPosition is Position without the writes that the replica has since served alone, which could hide a rollback.
 	SharedPosition Position `json:"shared_position"`
 	// HasForeignContent is that of the Layout with which a replica that is not current was created.
-	HasForeignContent bool `json:"has_foreign_content,omitzero"`
+	HasForeignContent bool                   `json:"has_foreign_content,omitzero"`
+	Attachment        volumestate.Attachment `json:"attachment,omitzero"`
 	// Open holds the open records, in the order of their positions.
 	Open []Record `json:"open"`
 	// Dirty is too large for JSON.
@@ -49,6 +51,7 @@ func (r *Replica) GetSummary(t *task.Task) (Summary, error) {
 	}
 	summary := Summary{Condition: r.state.Condition, Position: r.position, SharedPosition: r.getSharedPosition(), PeerPosition: r.GetPeerPosition(), Dirty: *r.state.Dirty.Clone()}
 	summary.HasForeignContent = r.state.HasForeignContent
+	summary.Attachment = r.state.Attachment
 	for _, found := range r.open.records {
 		summary.Open = append(summary.Open, found.Record)
 	}
@@ -118,6 +121,14 @@ func (r *Replica) StartSharedSeries(position Position) {
 func (r *Replica) Advance(t *task.Task, position Position) error {
 	r.commitEntry(entry{kind: kindAdvance, position: position})
 	return r.syncLog(t)
+}
+
+// GetAttachment returns the latest argument of SetAttachment.
+func (r *Replica) GetAttachment() block.AttachmentValue { return r.state.Attachment.Value }
+
+// SetAttachment is durable after the next Sync or Advance. Later writes use positions above position.
+func (r *Replica) SetAttachment(position Position, value block.AttachmentValue) {
+	r.commitEntry(entry{kind: kindAttachment, position: position, attachment: &value})
 }
 
 // MarkDirty durably makes blocks dirty.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/storage/checksum"
 )
@@ -22,6 +23,7 @@ const (
 	kindFinish
 	kindOwnSeries
 	kindSharedSeries
+	kindAttachment
 )
 
 type entryFlags uint8
@@ -38,6 +40,7 @@ const (
 var allowedFlags = map[entryKind]entryFlags{
 	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad,
 	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindOwnSeries: 0, kindSharedSeries: 0,
+	kindAttachment: 0,
 }
 
 const (
@@ -57,6 +60,8 @@ type entry struct {
 	blocks rangeset.Range
 	// sums has a checksum for each block of a record or a settlement, unless all are zeros.
 	sums []checksum.Sum
+	// attachment takes the place of sums in an entry of kindAttachment. It is nil in any other.
+	attachment *block.AttachmentValue
 }
 
 func (e *entry) appendTo(data []byte) []byte {
@@ -68,6 +73,9 @@ func (e *entry) appendTo(data []byte) []byte {
 	data = binary.LittleEndian.AppendUint64(data, uint64(e.blocks.Count))
 	for _, sum := range e.sums {
 		data = binary.LittleEndian.AppendUint32(data, uint32(sum))
+	}
+	if e.attachment != nil {
+		data = append(data, e.attachment[:]...)
 	}
 	return data
 }
@@ -83,7 +91,11 @@ func decodeEntry(data []byte) (entry, error) {
 		position: Position(binary.LittleEndian.Uint64(data[10:])), peerPosition: Position(binary.LittleEndian.Uint64(data[18:])),
 		blocks: rangeset.Range{First: int64(first), Count: int64(count)},
 	}
-	for encoded := data[entryHeaderSize:]; len(encoded) > 0; encoded = encoded[sumSize:] {
+	encoded := data[entryHeaderSize:]
+	if e.kind == kindAttachment && len(encoded) == block.AttachmentSize {
+		e.attachment, encoded = new(block.AttachmentValue(encoded)), nil
+	}
+	for ; len(encoded) > 0; encoded = encoded[sumSize:] {
 		e.sums = append(e.sums, checksum.Sum(binary.LittleEndian.Uint32(encoded)))
 	}
 	if first > maxBlockCount || count > maxBlockCount-first || !e.isWellFormed() {
@@ -95,6 +107,9 @@ func decodeEntry(data []byte) (entry, error) {
 
 func (e *entry) isWellFormed() bool {
 	allowed, isKnown := allowedFlags[e.kind]
+	if e.kind == kindAttachment && e.attachment == nil {
+		return false
+	}
 	mayHaveSums := e.kind == kindRecord || e.kind == kindSettlement
 	return isKnown && e.flags&^allowed == 0 && (len(e.sums) == 0 || mayHaveSums && int64(len(e.sums)) == e.blocks.Count)
 }

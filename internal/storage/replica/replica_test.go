@@ -260,6 +260,7 @@ func TestGrowthIsDurable(t *testing.T) {
 func FuzzDecodeEntry(f *testing.F) {
 	f.Add((&entry{kind: kindRecord, volumeID: 1, position: 2, blocks: getBlock(3), sums: []checksum.Sum{4}}).appendTo(nil))
 	f.Add((&entry{kind: kindClose, flags: flagDirty}).appendTo(nil))
+	f.Add((&entry{kind: kindAttachment, attachment: &block.AttachmentValue{1}}).appendTo(nil))
 	f.Add(make([]byte, entryHeaderSize))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeEntry(data); err == nil {

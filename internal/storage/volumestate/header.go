@@ -3,6 +3,7 @@ package volumestate
 import (
 	"fmt"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 )
 
@@ -59,6 +60,12 @@ type ImageFile struct {
 	Identity string `json:"identity"`
 }
 
+// Attachment is the latest block.AttachmentValue, with the write position at which the replica took it.
+type Attachment struct {
+	Value    block.AttachmentValue `json:"value"`
+	Position uint64                `json:"position"`
+}
+
 // Header is the part of a state that has a constant size. It is stored as JSON, whole in every commit.
 type Header struct {
 	Condition Condition `json:"condition"`
@@ -78,9 +85,10 @@ type Header struct {
 	// HasForeignContent means that the image of a NeverCopied replica was not blank.
 	HasForeignContent bool `json:"has_foreign_content,omitzero"`
 	// Image is the file for which the state was created, unless an operator has named that.
-	Image     ImageFile `json:"image,omitzero"`
-	Stage     Stage     `json:"stage,omitzero"`
-	CleanStop CleanStop `json:"clean_stop,omitzero"`
+	Image      ImageFile  `json:"image,omitzero"`
+	Stage      Stage      `json:"stage,omitzero"`
+	CleanStop  CleanStop  `json:"clean_stop,omitzero"`
+	Attachment Attachment `json:"attachment,omitzero"`
 	// BackupIDs names the backup at which each set of State.Changed began, or holds 0.
 	BackupIDs [MaxBackupCount]uint64 `json:"backup_ids,omitzero"`
 }

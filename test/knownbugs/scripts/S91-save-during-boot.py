@@ -7,7 +7,7 @@ Expected: the save can be restored. --control has no DIMM.
 import time
 
 import guest_vm
-from guest_vm import Guest, build_initramfs, build_vhost_arguments
+from guest_vm import Guest, build_initramfs, build_vhost_arguments, build_vmstate_arguments
 from pair_harness import poll_until, record_violation, run_main, wait_until
 from scenario_helpers import IS_CONTROL
 from unprivileged_pair import create_unprivileged_pair
@@ -27,6 +27,7 @@ def run_scenario():
     pair.create_volume("16M")
     # A reconnection after 5 s leaves the guest time for its first request, even on a busy machine.
     arguments = [argument.replace("reconnect=1", "reconnect=5") for argument in build_vhost_arguments(f"{pair.a.directory}/vhost/vm.sock")]
+    arguments += build_vmstate_arguments(pair.a.directory)
     if not IS_CONTROL:
         arguments += ["-object", "memory-backend-memfd,id=dimm-memory,size=128M,share=on", "-device", "pc-dimm,id=dimm,memdev=dimm-memory"]
     guest_vm.INIT_SCRIPT = guest_vm.INIT_SCRIPT.replace("do insmod", 'do echo "loading $module"; insmod')

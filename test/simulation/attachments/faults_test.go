@@ -157,7 +157,7 @@ func (s *simulation) arePoolsEmpty() bool {
 func (s *simulation) areImagesEqual() bool {
 	for _, v := range s.volumes {
 		path := "/volumes/" + v.name + ".img"
-		for index := range int64(guestSize/block.Size + 1) {
+		for index := range int64(guestSize / block.Size) {
 			a, b := s.Hosts[nodeA].Disk, s.Hosts[nodeB].Disk
 			if !bytes.Equal(a.GetCurrentBlock(path, index), b.GetCurrentBlock(path, index)) {
 				return false

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/serve/holder"
 )
@@ -71,6 +72,7 @@ type guestRequest struct {
 // connection is the front end of a disk in one daemon. It runs on the volume's loop.
 type connection struct {
 	node    *node
+	loop    eventloop.Executor
 	disk    *disk
 	session *holder.Session
 	device  block.Device
@@ -146,7 +148,7 @@ func (p *process) openDisks(t *task.Task) error {
 func (d *disk) connect(t *task.Task) error {
 	p := d.process
 	return p.callDaemon(t, func(t *task.Task, n *node) (err error) {
-		c := &connection{node: n, disk: d}
+		c := &connection{node: n, disk: d, loop: n.loops[d.volume.id].Executor}
 		if p.uri.IsZero() {
 			c.session, err = n.registry.Attach(t, p.identity, d.volume.id)
 		} else {
@@ -155,7 +157,7 @@ func (d *disk) connect(t *task.Task) error {
 		if err != nil {
 			return err
 		}
-		c.device = c.session.NewDevice(n.data.Executor, n.routers[d.volume.id])
+		c.device = c.session.NewDevice(c.loop, n.routers[d.volume.id])
 		c.queue, d.connection = slices.Clone(d.requests), c
 		if p.isAlive() {
 			c.post(c.submitQueued)
@@ -186,7 +188,7 @@ func (d *disk) keepConnected(t *task.Task) {
 
 func (c *connection) post(callback func()) {
 	if c != nil {
-		c.node.data.Post(callback)
+		c.loop.Post(callback)
 	}
 }
 
@@ -205,9 +207,9 @@ func (c *connection) submitQueued() {
 			request := &block.Request{Op: guest.op, Offset: guest.offset, Length: guest.length, FUA: guest.isFUA}
 			request.OnAdmit = func() {
 				c.isAdmitted = true
-				c.node.data.Defer(c.submitQueued)
+				c.loop.Defer(c.submitQueued)
 			}
-			request.OnDone = func() { c.node.data.Defer(func() { c.finishRequest(guest, request) }) }
+			request.OnDone = func() { c.loop.Defer(func() { c.finishRequest(guest, request) }) }
 			c.admitting, c.isAdmitted = request, c.device.Admit(request)
 		}
 		if !c.isAdmitted {

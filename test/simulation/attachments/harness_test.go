@@ -40,8 +40,7 @@ const (
 	peerTimeout, takeoverTimeout = 500 * time.Millisecond, 3 * time.Second
 	ioHoldTimeout                = 15 * time.Second
 	recoveryTimeout              = 90 * time.Second
-	// guestSize is followed by the block that holds the volume's attachment.
-	guestSize = 256 << 10
+	guestSize                    = 256 << 10
 )
 
 func TestMain(m *testing.M) {
@@ -167,14 +166,15 @@ type node struct {
 	id      block.NodeID
 	process *world.Process
 	pair    *pair.Pair
-	// control is the control loop, and data the loop of all volumes.
-	control, data *task.Scheduler
-	endpoint      *forward.Endpoint
-	registry      *holder.Registry
-	supervisor    *holder.Supervisor
-	routers       map[uint64]*forward.Router
-	pools         []*bufferpool.Pool
-	exports       exporter
+	control *task.Scheduler
+	// loops holds that of each volume.
+	loops      map[uint64]*task.Scheduler
+	endpoint   *forward.Endpoint
+	registry   *holder.Registry
+	supervisor *holder.Supervisor
+	routers    map[uint64]*forward.Router
+	pools      []*bufferpool.Pool
+	exports    exporter
 
 	isStarted, isStopping bool
 }
@@ -210,9 +210,9 @@ func (s *simulation) startNode(id block.NodeID) {
 	}
 	process := s.Hosts[id].StartProcess()
 	n := &node{sim: s, id: id, process: process, routers: map[uint64]*forward.Router{}}
-	n.control, n.data = task.NewScheduler(process.NewExecutor()), task.NewScheduler(process.NewExecutor())
-	n.exports.node, s.nodes[id] = n, n
-	s.cleanUps = append(s.cleanUps, n.control.Abandon, n.data.Abandon)
+	n.control, n.loops = task.NewScheduler(process.NewExecutor()), map[uint64]*task.Scheduler{}
+	n.exports, s.nodes[id] = exporter{node: n, devices: map[uint64]*device{}}, n
+	s.cleanUps = append(s.cleanUps, n.control.Abandon)
 	n.startEndpoint()
 	n.startPair()
 	var err error
@@ -246,7 +246,7 @@ func (n *node) startEndpoint() {
 		NewExecutor: func() eventloop.Executor { return n.process.NewExecutor() },
 		Network:     observedNetwork{n.process.Network(), n}, Pool: pool,
 		PeerTimeout: peerTimeout, IOHoldTimeout: ioHoldTimeout,
-		AreGuestsSuspended: func() bool { return n.supervisor != nil && n.supervisor.AreGuestsSuspended() },
+		AreGuestsSuspended: pairHost{n}.AreGuestsSuspended,
 	})
 }
 
@@ -256,9 +256,8 @@ func (n *node) startPair() {
 		PairName: "pair0", Self: n.id, MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
 		PeerTimeout: peerTimeout, TakeoverTimeout: takeoverTimeout, IOHoldTimeout: ioHoldTimeout,
 		DiskTimeout: 2 * time.Second, VerifyPeriod: time.Hour, Executor: n.control.Executor, LaneCount: 1,
-		// A volume's loop must be known before its first export.
-		NewExecutor: func() eventloop.Executor { return n.data.Executor },
-		Files:       process.FileSystem(), Volatile: process.VolatileStore(), Witness: process.Witness(),
+		NewExecutor: func() eventloop.Executor { return process.NewExecutor() }, LogSize: 1 << 20, Host: pairHost{n},
+		Files: process.FileSystem(), Volatile: process.VolatileStore(), Witness: process.Witness(),
 		Network: n.endpoint.WrapNetwork(), Frontend: &n.exports,
 		Checksums: checksum.NewCache(1 << 20), Logger: s.newLogger(n.id),
 		Random: s.NewProcessRandom(), BootID: process.Host.BootID(),
@@ -275,8 +274,18 @@ func (n *node) startPair() {
 	})
 }
 
+// pairHost keeps the pair from failing the requests of suspended guests.
+type pairHost struct{ *node }
+
+func (h pairHost) DescribeHost() admin.Host { return admin.Host{} }
+func (h pairHost) SetQuorum(bool)           {}
+func (h pairHost) AreGuestsSuspended() bool {
+	return h.supervisor != nil && h.supervisor.AreGuestsSuspended()
+}
+
 func (n *node) addVolume(v *volume) {
-	n.routers[v.id], _ = n.endpoint.AddVolume(v.id, n.data)
+	n.loops[v.id] = n.pair.AcquireVolumeLoop(v.id)
+	n.routers[v.id], _ = n.endpoint.AddVolume(v.id, n.loops[v.id])
 	n.routers[v.id].SetSize(guestSize)
 }
 
@@ -374,7 +383,7 @@ func (s *simulation) createVolume() *volume {
 	v := &volume{name: fmt.Sprintf("volume%d", len(s.volumes))}
 	s.volumes = append(s.volumes, v)
 	requireNoError(s.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error {
-		spec := admin.VolumeSpec{Name: v.name, Size: guestSize + block.Size, Provisioning: admin.Sparse}
+		spec := admin.VolumeSpec{Name: v.name, Size: guestSize, Provisioning: admin.Sparse}
 		return p.CreateVolume(t, spec, admin.Operation{})
 	}))
 	s.waitUntil("exported", func() bool { return v.id != 0 && !s.nodes[nodeA].exports.isApplying })

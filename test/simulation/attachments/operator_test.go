@@ -147,9 +147,6 @@ func (s *simulation) rebootBoth() {
 
 // forcePromotion starts the node's daemon, and promotes it.
 func (s *simulation) forcePromotion(id block.NodeID) {
-	for _, v := range s.volumes {
-		v.mustReset[id] = true
-	}
 	s.oracle.recordPromotion()
 	s.startNode(id)
 	s.waitUntil("started", func() bool { return s.isUp(id) })
@@ -183,13 +180,9 @@ func (s *simulation) delayNextRequest(delay time.Duration, isSelected func(reque
 	}
 }
 
-func isGuestWrite(request *block.Request) bool {
-	return request.Op == block.OpWrite && request.Offset < guestSize
-}
+func isGuestWrite(request *block.Request) bool { return request != nil && request.Op == block.OpWrite }
 
-func isAttachmentWrite(request *block.Request) bool {
-	return request.Op == block.OpWrite && request.Offset == guestSize
-}
+func isAttachmentWrite(request *block.Request) bool { return request == nil }
 
 func (s *simulation) cutLink(duration time.Duration) {
 	s.Network.Cut()

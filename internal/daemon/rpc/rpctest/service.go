@@ -125,6 +125,16 @@ func (s *Service) Acknowledge(ctx context.Context) error {
 	return s.recordCall(ctx, "Acknowledge", nil, nil)
 }
 
+// AttachVolume implements admin.Service.
+func (s *Service) AttachVolume(ctx context.Context, name string) (string, error) {
+	return name + "~token", s.recordCall(ctx, "AttachVolume "+name, nil, nil)
+}
+
+// AllowRestore implements admin.Service.
+func (s *Service) AllowRestore(ctx context.Context, name string) error {
+	return s.recordCall(ctx, "AllowRestore "+name, nil, nil)
+}
+
 // StartVM implements admin.Service.
 func (s *Service) StartVM(ctx context.Context, name string) (string, error) {
 	return "", s.recordCall(ctx, "StartVM "+name, nil, nil)

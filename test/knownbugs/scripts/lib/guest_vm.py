@@ -59,6 +59,10 @@ def build_nbd_arguments(socket_path, export_name, name="disk"):
     ]
 
 
+def build_vmstate_arguments(run_directory):
+    return ["-object", f"dbus-vmstate,id=twindisk,id-list=twindisk,addr=unix:path={run_directory}/vmstate.sock"]
+
+
 class Guest:
     def __init__(self, directory, initramfs_path, disk_arguments, save_path=None, machine="q35", allows_reboot=False):
         self.monitor_path, self.lines, self.monitor = tempfile.mktemp(suffix=".qmp", dir=directory), [], None
