@@ -18,10 +18,11 @@ import (
 func newInitCommand() *cobra.Command {
 	command := newGroupCommand("init", "Write configuration and certificates for real hosts")
 	command.Long = "Write configuration and certificates into a fleet directory, one subdirectory per host.\n" +
-		"Copy a host's files to /etc/twindisk on that host. Configuration files are never replaced, and keys only by `init rekey`."
+		"Copy a host's files to /etc/twindisk on that host. Configuration files are never replaced, and keys only by `init rekey` and `init replace-ca`."
 	directory := new(provision.Fleet)
 	command.PersistentFlags().StringVar((*string)(directory), "dir", "twindisk-fleet", "fleet directory, which holds the CA")
-	command.AddCommand(newInitWitnessCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory), newInitRekeyCommand(directory))
+	command.AddCommand(newInitWitnessCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory),
+		newInitRekeyCommand(directory), newInitReplaceCACommand(directory))
 	return command
 }
 
@@ -117,6 +118,33 @@ func newInitRekeyCommand(directory *provision.Fleet) *cobra.Command {
 					"A host refuses the old key once it has that file. %s", paths[0], pki.RevocationFileName, strings.Join(paths, "\n"), lastStep)
 		},
 	}
+}
+
+func newInitReplaceCACommand(directory *provision.Fleet) *cobra.Command {
+	const restart = "and restart its twindisk service: one member at a time, and one node of a pair at a time."
+	group := newGroupCommand("replace-ca", "Replace the fleet's CA and every key, in three steps that stop no VM")
+	addStep := func(name string, step pki.ReplacementStep, description, instructions string) {
+		group.AddCommand(&cobra.Command{
+			Use:   name,
+			Short: description,
+			Args:  cobra.NoArgs,
+			RunE: func(cmd *cobra.Command, _ []string) error {
+				paths, err := directory.ReplaceAuthority(step)
+				if err != nil {
+					return err
+				}
+				return printResult(cmd, map[string][]string{"directories": paths}, "%s\n%s", strings.Join(paths, "\n"), instructions)
+			},
+		})
+	}
+	addStep("add", pki.AddNewAuthority, "Step 1: create a new CA, and add it to each ca.crt",
+		"Copy ca.crt from each of these directories to its host, "+restart+"\nThen run `twindisk init replace-ca issue`.")
+	addStep("issue", pki.IssueNewKeys, "Step 2: give each host a new key and a certificate of the new CA",
+		"Copy the .key and .crt files from each of these directories to its host. No restart is needed.\n"+
+			"Then run `twindisk init replace-ca retire`.")
+	addStep("retire", pki.RetireOldAuthority, "Step 3: remove the old CA from each ca.crt",
+		"Copy ca.crt from each of these directories to its host, "+restart+"\nA host accepts the old CA until it has restarted.")
+	return group
 }
 
 func replaceKey(directory provision.Fleet, arguments []string) (paths []string, err error) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,11 +33,15 @@ type certificateMonitor struct {
 	ownExpiry atomic.Int64
 	// readSlot is full while the files are being read.
 	readSlot chan struct{}
+	// startAuthorities is the content of ca.crt at the start, which the node trusts until it restarts.
+	startAuthorities []*x509.Certificate
 
 	mutex        sync.Mutex
 	certificates map[string]admin.Certificate
 	// revocationErr is that of the latest read of the list of revoked keys.
 	revocationErr error
+	// hasAuthorityChanged means that ca.crt no longer holds startAuthorities.
+	hasAuthorityChanged bool
 }
 
 // startCertificateMonitor returns a monitor that runs until ctx ends.
@@ -46,6 +51,9 @@ func startCertificateMonitor(ctx context.Context, settings *config.Node) (*certi
 		return nil, err
 	}
 	m := &certificateMonitor{config: settings, readSlot: make(chan struct{}, 1), certificates: map[string]admin.Certificate{}}
+	if m.startAuthorities, err = pki.ReadCertificates(settings.TLS.CA); err != nil {
+		return nil, err
+	}
 	m.readFiles()
 	for _, address := range settings.Witness.ListAddresses() {
 		go func() {
@@ -81,16 +89,22 @@ func (m *certificateMonitor) readFiles() {
 	}
 	m.ownExpiry.Store(ownExpiry)
 	m.readFile(node+"'s CA", pki.ReadAuthorityExpiry, own)
+	authorities, authorityErr := pki.ReadCertificates(own.CA)
 	_, err := pki.LoadRevocationList(own)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.revocationErr = err
+	m.hasAuthorityChanged = authorityErr == nil && !slices.EqualFunc(authorities, m.startAuthorities, (*x509.Certificate).Equal)
 }
 
-// addRevocationProblem adds a problem to status while a list of revoked keys is unreadable or has an invalid line.
+// addRevocationProblem adds a problem to status while a list of revoked keys is unreadable or has an invalid line,
+// and while the node trusts other CAs than ca.crt lists.
 func (m *certificateMonitor) addRevocationProblem(status *admin.Status) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.hasAuthorityChanged {
+		status.Problems = append(status.Problems, fmt.Sprintf("node %s uses its previous ca.crt until you restart it", m.config.Node))
+	}
 	if m.revocationErr != nil {
 		status.Problems = append(status.Problems, fmt.Sprintf("node %s may accept a revoked key, and cannot restart, until you copy %s to it again: %v",
 			m.config.Node, pki.RevocationFileName, m.revocationErr))

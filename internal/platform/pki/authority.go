@@ -1,70 +1,74 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/google/renameio/v2"
 )
 
 // DefaultValidity is the default lifetime of an issued certificate.
 const DefaultValidity = 5 * 365 * 24 * time.Hour
 
-const (
-	authorityValidity = 30 * 365 * 24 * time.Hour
-	certificateBlock  = "CERTIFICATE"
-	keyBlock          = "PRIVATE KEY"
-)
+const authorityValidity = 30 * 365 * 24 * time.Hour
 
 // Authority is a fleet's certificate authority.
 type Authority struct {
 	certificate *x509.Certificate
-	key         crypto.PrivateKey
+	key         crypto.Signer
+	// trusted holds the certificates in ca.crt, oldest first: certificate, and during a replacement another.
+	trusted []*x509.Certificate
 }
 
 // CreateAuthority creates ca.crt and ca.key in directory unless they exist, and loads them.
 func CreateAuthority(directory string) (*Authority, error) {
-	certificatePath := filepath.Join(directory, "ca.crt")
-	if _, err := os.Stat(certificatePath); !errors.Is(err, fs.ErrNotExist) {
-		return LoadAuthority(directory)
+	files := NewFiles(directory, "ca")
+	if _, err := os.Stat(files.CA); errors.Is(err, fs.ErrNotExist) {
+		if err := addAuthority(files.CA, nil, files.Key); err != nil {
+			return nil, err
+		}
 	}
-	key, err := loadOrCreateKey(filepath.Join(directory, "ca.key"))
+	return LoadAuthority(directory)
+}
+
+// addAuthority writes trusted, and a new CA certificate for the key at keyPath, to path. It creates a missing key.
+func addAuthority(path string, trusted []*x509.Certificate, keyPath string) error {
+	key, err := loadOrCreateKey(keyPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	template := newTemplate("twindisk fleet CA", authorityValidity)
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
-		return nil, fmt.Errorf("create the CA certificate: %w", err)
+		return fmt.Errorf("create the CA certificate: %w", err)
 	}
-	if err := writePEM(certificatePath, certificateBlock, encoded, 0o644); err != nil {
-		return nil, err
-	}
-	return LoadAuthority(directory)
+	return writeCertificates(path, append(trusted, &x509.Certificate{Raw: encoded})...)
 }
 
 // LoadAuthority loads ca.crt and ca.key from directory.
 func LoadAuthority(directory string) (*Authority, error) {
-	keyPair, err := readKeyPair(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "ca.key"))
-	if err != nil {
+	files := NewFiles(directory, "ca")
+	trusted, certificateErr := ReadCertificates(files.CA)
+	key, keyErr := readKey(files.Key)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return nil, fmt.Errorf("load the CA in %s: %w", directory, err)
 	}
-	return &Authority{certificate: keyPair.Leaf, key: keyPair.PrivateKey}, nil
+	for _, certificate := range trusted {
+		if publicKey, ok := certificate.PublicKey.(interface{ Equal(crypto.PublicKey) bool }); ok && publicKey.Equal(key.Public()) {
+			return &Authority{certificate: certificate, key: key, trusted: trusted}, nil
+		}
+	}
+	return nil, fmt.Errorf("load the CA in %s: ca.key belongs to no certificate in ca.crt", directory)
 }
 
 // Issue writes a certificate for identity, and a copy of the CA certificate. It
@@ -94,10 +98,32 @@ func (a *Authority) Issue(files Files, identity Identity, validity time.Duration
 	if err != nil {
 		return fmt.Errorf("create the certificate of %s: %w", identity.CommonName, err)
 	}
-	if err := writePEM(files.CA, certificateBlock, a.certificate.Raw, 0o644); err != nil {
+	if err := a.writeTrusted(files); err != nil {
 		return err
 	}
-	return writePEM(files.Certificate, certificateBlock, encoded, 0o644)
+	return writeCertificates(files.Certificate, &x509.Certificate{Raw: encoded})
+}
+
+// writeTrusted gives each of credentials a copy of ca.crt.
+func (a *Authority) writeTrusted(credentials ...Files) error {
+	for _, files := range credentials {
+		if err := writeCertificates(files.CA, a.trusted...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckIssuer fails unless this authority has signed the certificate in files.
+func (a *Authority) CheckIssuer(files Files) error {
+	certificate, err := readCertificate(files.Certificate)
+	if err != nil {
+		return err
+	}
+	if err := certificate.CheckSignatureFrom(a.certificate); err != nil {
+		return fmt.Errorf("certificate %s was not issued by this fleet's CA: %w", files.Certificate, err)
+	}
+	return nil
 }
 
 // Renew replaces the certificate with one for the same identity and key. Unless it is valid for all of
@@ -107,18 +133,23 @@ func (a *Authority) Renew(files Files, validity time.Duration, requiredHosts ...
 	if err != nil {
 		return err
 	}
-	if err := keyPair.Leaf.CheckSignatureFrom(a.certificate); err != nil {
-		return fmt.Errorf("certificate %s was not issued by this fleet's CA: %w", files.Certificate, err)
+	if err := a.CheckIssuer(files); err != nil {
+		return err
 	}
-	identity := Identity{CommonName: keyPair.Leaf.Subject.CommonName, Hosts: keyPair.Leaf.DNSNames}
-	for _, address := range keyPair.Leaf.IPAddresses {
-		identity.Hosts = append(identity.Hosts, address.String())
-	}
+	identity := getIdentity(keyPair.Leaf)
 	if CheckHosts(files, requiredHosts) != nil {
 		generationNames := slices.DeleteFunc(identity.Hosts, func(name string) bool { return !isGenerationName(name) })
 		identity.Hosts = slices.Concat(requiredHosts, generationNames)
 	}
 	return a.Issue(files, identity, validity)
+}
+
+func getIdentity(certificate *x509.Certificate) Identity {
+	identity := Identity{CommonName: certificate.Subject.CommonName, Hosts: certificate.DNSNames}
+	for _, address := range certificate.IPAddresses {
+		identity.Hosts = append(identity.Hosts, address.String())
+	}
+	return identity
 }
 
 func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
@@ -129,47 +160,4 @@ func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 		NotAfter:              time.Now().Add(validity),
 		BasicConstraintsValid: true,
 	}
-}
-
-func loadOrCreateKey(path string) (crypto.Signer, error) {
-	text, err := readFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return createKey(path)
-	}
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil, fmt.Errorf("key %s is not in PEM format", path)
-	}
-	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("key %s: %w", path, err)
-	}
-	signer, ok := key.(crypto.Signer)
-	if !ok {
-		return nil, fmt.Errorf("key %s is not a signing key", path)
-	}
-	return signer, nil
-}
-
-func createKey(path string) (crypto.Signer, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
-	return key, writePEM(path, keyBlock, encoded, 0o600)
-}
-
-func writePEM(path, blockType string, content []byte, mode fs.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), mode,
-		renameio.WithTempDir(filepath.Dir(path)))
 }

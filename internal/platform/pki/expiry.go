@@ -4,9 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 )
 
@@ -20,21 +19,13 @@ func ReadExpiry(files Files) (time.Time, error) {
 }
 
 // ReadAuthorityExpiry returns the time at which the last certificate in files.CA expires.
-// During a change of CA, that file also holds the one that is being retired.
-func ReadAuthorityExpiry(files Files) (expiry time.Time, err error) {
-	text, err := readFile(files.CA)
+// During a replacement of the CA, that file also holds the one that is being retired.
+func ReadAuthorityExpiry(files Files) (time.Time, error) {
+	certificates, err := ReadCertificates(files.CA)
 	if err != nil {
-		return expiry, err
+		return time.Time{}, err
 	}
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.NotAfter.After(expiry) {
-			expiry = certificate.NotAfter
-		}
-	}
-	if expiry.IsZero() {
-		return expiry, fmt.Errorf("CA file %s holds no PEM certificate", files.CA)
-	}
-	return expiry, nil
+	return slices.MaxFunc(certificates, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
 }
 
 // FetchExpiry returns the time at which the certificate of the TLS server at address expires, also if that has passed.

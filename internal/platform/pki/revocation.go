@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -155,16 +154,4 @@ func RevokeKey(listPath string, files Files, description string) ([]byte, error)
 // WriteRevocationList replaces the file at path atomically.
 func WriteRevocationList(path string, list []byte) error {
 	return renameio.WriteFile(path, list, 0o644, renameio.WithTempDir(filepath.Dir(path)))
-}
-
-func readCertificate(path string) (*x509.Certificate, error) {
-	text, err := readFile(path)
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil, fmt.Errorf("certificate %s is not in PEM format", path)
-	}
-	return x509.ParseCertificate(block.Bytes)
 }

@@ -210,33 +210,47 @@ func (f Fleet) CreatePair(options PairOptions) error {
 	return nil
 }
 
+// listCredentials returns the files of the operator, Prometheus, each witness member and each node.
+func (f Fleet) listCredentials() []pki.Files {
+	credentials := []pki.Files{pki.NewFiles(f.join("operator"), "operator"), pki.NewFiles(f.join("metrics"), "metrics")}
+	for _, member := range f.ListMembers() {
+		credentials = append(credentials, pki.NewFiles(f.join(member), "witness"))
+	}
+	for _, pair := range f.ListPairs() {
+		credentials = append(credentials, pki.NewFiles(f.join(pair, "a"), "node"), pki.NewFiles(f.join(pair, "b"), "node"))
+	}
+	return credentials
+}
+
 // Renew reissues every certificate with its existing key, and returns their paths.
 // A witness member's certificate follows the addresses in its witness.toml.
-func (f Fleet) Renew(validity time.Duration) ([]string, error) {
+func (f Fleet) Renew(validity time.Duration) (paths []string, err error) {
 	authority, err := pki.LoadAuthority(f.join("ca"))
 	if err != nil {
 		return nil, err
 	}
-	subjects := []pki.Files{pki.NewFiles(f.join("operator"), "operator"), pki.NewFiles(f.join("metrics"), "metrics")}
 	requiredHosts := map[pki.Files][]string{}
 	for _, member := range f.ListMembers() {
-		files := pki.NewFiles(f.join(member), "witness")
-		if requiredHosts[files], err = f.listMemberHosts(member); err != nil {
+		if requiredHosts[pki.NewFiles(f.join(member), "witness")], err = f.listMemberHosts(member); err != nil {
 			return nil, err
 		}
-		subjects = append(subjects, files)
 	}
-	for _, pair := range f.ListPairs() {
-		subjects = append(subjects, pki.NewFiles(f.join(pair, "a"), "node"), pki.NewFiles(f.join(pair, "b"), "node"))
-	}
-	var paths []string
-	for _, files := range subjects {
+	for _, files := range f.listCredentials() {
 		if err := authority.Renew(files, validity, requiredHosts[files]...); err != nil {
 			return paths, err
 		}
 		paths = append(paths, files.Certificate)
 	}
 	return paths, nil
+}
+
+// ReplaceAuthority performs one step of the replacement of the CA, and returns the directories that it has written.
+func (f Fleet) ReplaceAuthority(step pki.ReplacementStep) (directories []string, err error) {
+	credentials := f.listCredentials()
+	for _, files := range credentials {
+		directories = append(directories, filepath.Dir(files.CA))
+	}
+	return directories, step(f.join("ca"), credentials)
 }
 
 func (f Fleet) issueIfMissing(authority *pki.Authority, directory, name string, identity pki.Identity) error {

@@ -84,11 +84,7 @@ func (f Fleet) replaceKey(files pki.Files, identity pki.Identity, directories []
 		}
 		paths = append(paths, f.join(name))
 	}
-	// The old certificate stays until the end, so the command can be repeated after an error.
-	if err := os.Remove(files.Key); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	return paths, authority.Issue(files, identity, pki.DefaultValidity)
+	return paths, authority.IssueWithNewKey(files, identity)
 }
 
 // copyRevocations gives the host of directory the fleet's list of revoked keys, if that exists.
