@@ -36,3 +36,18 @@ But `AllowedHostnames` applies in both directions. So revoking a member's key ad
 That takes a restart of each member. Without the name, `TestRevokedMemberIsCutOffUntilItHasItsNewKey` fails: the two intact members stored no swap for 60 s.
 
 **Left.** `revoked-keys` reaches the nodes by a copy, and nothing shows centrally that a node lacks it. Nodes do not fetch it, because the witness would then be able to cut every replication link.
+
+## The CA
+
+A stolen fleet directory holds the CA's key and every other, and the only remedy was a new fleet, whose hosts could not reach those of the old one.
+
+| Option | Result |
+|---|---|
+| Cross-sign the new CA with the old one, for two rounds of copies | Existing CAs have a path length of 0, so no host would accept the chain |
+| Read `ca.crt` at each handshake, for no restarts | etcd reads it once, so the members would still restart. Go's client has no hook for its roots, so a node would have to verify chains by hand. Open connections of the old CA would need another mechanism |
+| **Trust both, reissue, and drop the old one** | Chosen. Only the fleet directory has new logic. The last restart ends every connection of the old CA, and a daemon's restart stops no VM |
+
+`ca/ca.crt` lists both CAs meanwhile, and the one that matches `ca.key` signs. So one rename switches the CA, and the files show which step is next.
+A node that missed a restart would silently keep trusting the stolen CA, so it reports a changed `ca.crt` as a problem. A witness member does not.
+
+Tests: `TestConsecutiveStepsOfReplacementAcceptEachOther`, `TestStepsOfReplacementAreRefusedOutOfOrder` and `TestAuthorityIsReplacedWhileGuestWrites`.
