@@ -109,8 +109,13 @@ func (g *grant) Claim(ctx context.Context, isRestored bool) (int64, error) {
 			g.session.Fence(holder.ErrNotLoaded)
 			return 0, holder.ErrNotLoaded
 		}
+		g.session.SetQueuesRunning(true)
 		return savedSize, nil
 	})
+}
+
+func (g *grant) RecordQueuesStopped() {
+	g.tokens.call(func(*task.Task) { g.session.SetQueuesRunning(false) })
 }
 
 func (g *grant) RecordGuestSize(size int64) {

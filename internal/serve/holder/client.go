@@ -83,6 +83,9 @@ type grant struct {
 	OpenCount int `json:"open_count"`
 	// GuestSize is the capacity in bytes that the guest knows, or 0 if that is the volume's.
 	GuestSize int64 `json:"guest_size,omitzero"`
+	// HasRunningQueue lasts from the start of a vhost-user queue until all have stopped in order, also across
+	// connections. Only such a stop tells QEMU a queue's position.
+	HasRunningQueue bool `json:"has_running_queue,omitzero"`
 
 	// sharedState is State for the volume's loop.
 	sharedState atomic.Uint32

@@ -50,6 +50,14 @@ func (s *Session) RecordGuestSize(size int64) {
 	}
 }
 
+// SetQueuesRunning precedes the start of a vhost-user queue, and follows the orderly stop of the last one.
+func (s *Session) SetQueuesRunning(isRunning bool) {
+	if s.grant.HasRunningQueue != isRunning {
+		s.grant.HasRunningQueue = isRunning
+		s.registry.storeRecord()
+	}
+}
+
 // Close follows the connection's last request. hasDetached means that the client has ended the connection by request,
 // and so does not reconnect. Otherwise its attachment lasts until its process exits.
 func (s *Session) Close(hasDetached bool) {

@@ -23,6 +23,10 @@ const (
 var ErrNotLoaded = errors.New("the VM's saved state has no save IDs, so its volumes may have changed: boot it instead, " +
 	"or if none was written since the save, run `twindisk volume allow-restore` and restore it again")
 
+// ErrQueueNotStopped refuses a save that would have a wrong queue position, and so repeat one request and miss another.
+var ErrQueueNotStopped = errors.New("the VM was paused while a vhost-user disk was disconnected: " +
+	"let it run until that has reconnected, and try again")
+
 // savedState is the node's part of a migration stream or a save file. It holds no token.
 type savedState struct {
 	Version int           `json:"version"`
@@ -54,6 +58,9 @@ func (r *Registry) PrepareTransfer(t *task.Task, process Process) error {
 	}
 	if len(grants) > maxSavedVolumeCount {
 		return fmt.Errorf("the VM has %d volumes, and at most %d can be saved", len(grants), maxSavedVolumeCount)
+	}
+	if slices.ContainsFunc(grants, func(g *grant) bool { return g.HasRunningQueue }) {
+		return ErrQueueNotStopped
 	}
 	var proposals []token.Grant
 	for _, g := range grants {

@@ -145,7 +145,7 @@ func (c *connection) getVringBase(m *message) error {
 	}
 	c.session.SetDiskRunning(false)
 	m.setReply(vringState{Index: state.Index, Value: uint32(nextAvailable)})
-	return nil
+	return c.recordQueuesStopped()
 }
 
 // stopQueue waits until the queue's consumed requests are published, and stops it.

@@ -3,6 +3,7 @@ package vhostuser
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/prefetch"
@@ -15,6 +16,8 @@ type Grant interface {
 	// Claim precedes each start of a queue. After a restore it returns the capacity that the guest knows, and else 0.
 	// isRestored means that the front end starts its first queue at another index than a boot would.
 	Claim(ctx context.Context, isRestored bool) (savedSize int64, err error)
+	// RecordQueuesStopped follows the orderly stop of the last queue. Until then, the VM must not be saved.
+	RecordQueuesStopped()
 	// RecordGuestSize follows each read of the capacity.
 	RecordGuestSize(size int64)
 	// Close follows the last request. hasDetached means that the front end has closed the connection.
@@ -63,6 +66,23 @@ func (c *connection) claimVolume(index uint32) error {
 			c.device.reportedSize, c.device.savedSize = 0, savedSize
 			c.device.announceCapacity()
 		})
+	}
+	return err
+}
+
+// recordQueuesStopped follows the stop of a queue. A start that has failed midway leaves other queues with the
+// requests of an earlier connection.
+func (c *connection) recordQueuesStopped() error {
+	d, isStopped := c.device, false
+	err := c.callOnLoop(func() error {
+		return catchFault(func() error {
+			isRunning := slices.ContainsFunc(d.queues, func(q *queue) bool { return q.ring != nil })
+			isStopped = !isRunning && !d.inflight.hasRequests()
+			return nil
+		})
+	})
+	if isStopped && c.grant != nil {
+		c.grant.RecordQueuesStopped()
 	}
 	return err
 }

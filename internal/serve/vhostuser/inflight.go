@@ -100,3 +100,15 @@ func (r *inflightRegion) getLog(queueIndex, queueSize int) (virtqueue.InflightLo
 	size := virtqueue.InflightLogSize(int(r.description.QueueSize))
 	return r.data[inflightHeaderSize+queueIndex*size:][:size], nil
 }
+
+// hasRequests reports that a log has a chain in flight. r may be nil.
+func (r *inflightRegion) hasRequests() bool {
+	for index := 0; r != nil && index < int(r.description.QueueCount); index++ {
+		for _, size := range []int{int(r.description.QueueSize), virtqueue.MaxSize} {
+			if log, _ := r.getLog(index, size); log.HasInflight() { // The index is valid.
+				return true
+			}
+		}
+	}
+	return false
+}

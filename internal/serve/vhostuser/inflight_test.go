@@ -31,3 +31,24 @@ func TestQueueLargerThanAnnouncedSurvivesRestart(t *testing.T) {
 	require.EqualValues(t, 0, e.awaitCompletion().Head)
 	require.EqualValues(t, statusOK, *status)
 }
+
+func TestRegionReportsRequestsUntilTheyArePublished(t *testing.T) {
+	for _, announcedQueueSize := range []uint16{testQueueSize, testQueueSize / 2} {
+		e := newFixture(t).newFrontend()
+		e.announcedQueueSize = announcedQueueSize
+		e.connect()
+		e.readCapacity()
+		require.NoError(t, e.startDevice())
+		hasRequests := func() (result bool) {
+			e.options.Loop.Call(func() { result = e.server.device.inflight.hasRequests() })
+			return result
+		}
+		awaitRequest := e.holdRequests()
+		e.submitRequest(typeFlush, 0)
+		flush := awaitRequest()
+		require.True(t, hasRequests())
+		flush.complete(nil)
+		e.awaitCompletion()
+		require.False(t, hasRequests())
+	}
+}

@@ -53,6 +53,16 @@ func (l InflightLog) initialize(queueSize, usedIndex uint16) {
 
 func (l InflightLog) isInflight(head uint16) bool { return l.getEntry(head)[0] != 0 }
 
+// HasInflight reports that a chain is marked as in flight.
+func (l InflightLog) HasInflight() bool {
+	for head := uint16(0); l.isInitialized() && InflightLogSize(int(head)) < len(l); head++ {
+		if l.isInflight(head) {
+			return true
+		}
+	}
+	return false
+}
+
 func (l InflightLog) markInflight(head uint16, counter uint64) {
 	entry := l.getEntry(head)
 	binary.LittleEndian.PutUint64(entry[entryCounterOffset:], counter)
