@@ -5,12 +5,18 @@
 # Usage: measure.sh SYSTEM guest|degraded PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM failure crash|silence|takeover|restart|outage PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM resync PROFILE [GUEST_FLAG...]
+#        measure.sh SYSTEM lossy PERCENT PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM fio [FIO_OPTION...]
 #        measure.sh SYSTEM idle
 #   SYSTEM is a directory with a twindisk binary, qemu, raw (two copies without any server), or a
 #   script with the interface of qemu-quorum.sh.
 set -euo pipefail
 shopt -s inherit_errexit
+if [[ ${2:-} == lossy && -z ${HAS_OWN_NETWORK:-} ]]; then
+  # This shell's SECONDS is a running clock, so the new one gets the initial environment.
+  mapfile -d '' environment <"/proc/$$/environ"
+  exec unshare --net env "${environment[@]}" HAS_OWN_NETWORK=1 "$0" "$@"
+fi
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 # shellcheck source=bench/failures.sh
@@ -18,9 +24,10 @@ source "$BENCH_DIRECTORY/failures.sh"
 
 readonly warmup_seconds=1
 system=${1:-} load=${2:-} storage=${STORAGE:-tmpfs} protocol=${PROTOCOL:-vhost-user}
-require_value LOAD "$load" 'guest|degraded|failure|resync|fio|idle'
+require_value LOAD "$load" 'guest|degraded|failure|resync|lossy|fio|idle'
 require_storage "$storage"
 shift 2
+[[ $load != lossy ]] || ip link set lo mtu 1500 up
 cluster_flags=()
 [[ ${PLAINTEXT:-0} == 0 ]] || cluster_flags+=(--plaintext)
 [[ -z ${CPUS:-} ]] || taskset --cpu-list --pid "$CPUS" $$ >&2
@@ -75,6 +82,17 @@ measure_degraded() {
   start_guests "$@"
   wait_for_guests
   convert_result convert_guest_result "$run_directory/result.json"
+}
+
+# measure_lossy PERCENT PROFILE [GUEST_FLAG...] drops that share of the TCP packets in its own network namespace, in
+# both directions. A dropped packet may hold several segments, as after a network card has aggregated them.
+measure_lossy() {
+  require_value PERCENT "$1" '[0-9]+(\.[0-9]+)?'
+  start_guests "${@:2}" --warmup 0s --duration 1s
+  wait_for_guests
+  nft "add table inet loss; add chain inet loss input { type filter hook input priority 0; };
+    add rule inet loss input meta l4proto tcp numgen random mod 100000 < $(jq --null-input "$1 * 1000 | round") drop"
+  measure_guest "${@:2}" --prefill=false
 }
 
 # count_ticks prints the CPU time of each node and of the kernel's threads as a JSON array, in hundredths of a second.
