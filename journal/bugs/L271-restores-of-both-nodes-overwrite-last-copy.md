@@ -1,20 +1,31 @@
 # L271: A repair overwrites the last intact copy after restores on both nodes
 
-**Found by** the random simulation. **State:** open, and not diagnosed.
+**Found by** the random simulation, in 3,840 seeds with `-min-storage-faults 3` on 097ac22f. **State:** closed. It is class 3, and the oracle was wrong.
 
-**Symptom.** The oracle reports that node b overwrites the last intact copy of a block. Before that, b's metadata was restored, the witness was emptied, and a's image was restored.
-The oracle had already marked the block as lost and bad. So this may be the assumption about a node that is restored together with the witness, and an error of the oracle. Nothing has shown that,
-nor whether the quarantine kept the bytes.
+## Seed 910011129
 
-```sh
-go test ./test/simulation -run 'TestRandomFaults$' -args -first-seed 910011129 -seeds 1 -min-storage-faults 3 -trace-block vm01:2
-```
+1. Node a appends the record of a write to block 2, and crashes. Node b has a backup from that instant.
+2. Node b takes over and writes the block. It loses power, its metadata is restored, and the witness is emptied.
+3. Node a's image is restored, so its block holds zeros.
+4. Both are listed again. Node b adopts the record. No copy matches either checksum, so row 4 of table B takes a's bytes, keeps b's, and reports `unverified`.
 
-It is one of 7 failures in 3,840 fresh seeds with `-min-storage-faults 3`, on commit 097ac22f. The others were not traced:
+**Proof that no rule can do better.** After step 2, no log, state, run directory or witness knows that b has served. The state is: both listed, an open record that only a has logged,
+and two copies that match neither E nor N. This history of class 1 leaves the same state: a's write is torn by a power loss, and b's copy is damaged. A tear can give zeros, if E and N each hold some.
+That history requires the block to be served without an operator, from a, since the write never touched b. Step 2 is the third assumption of `docs/guarantees.md`, and step 3 the first.
+Both state this outcome, and b's bytes are in the quarantine.
 
-| Seeds | Failure |
+**The oracle's error.** It took the interrupted write as closed by b's later one, although a had never learned of that. It now reopens the writes that were open at an exclusion which the pair has forgotten.
+The history "A write that no log knows is kept when the peer's record passes damage as a tear" fails without that, and requires the report and the kept bytes.
+
+## The other seeds
+
+| Seed | Finding |
 |---|---|
-| 910004024, 910004506, 910006917 | The pair waits for an operator after the witness has restarted or lost data |
-| 910008926 | Unexplained bytes are overwritten without being kept |
-| 910010418 | A read fails although an intact copy was available |
-| 910002201 | A false report of `unverified` |
+| 910002201 | The report was true. An unanswered write was torn on a, and b could not read its log at its start, so its copy proved nothing. The oracle now allows that cause, and no further content |
+| 910008926 | A read error on a sole node left a block dirty that no guest had written, so the resync did not keep the target's damage. That is the second row of [S270](S270-failing-seeds-of-format-5.md) |
+| 910004024, 910004506, 910006917, 910010418 | Waits and a failed read, of the kinds in S270 |
+
+## FUA
+
+S270 noted that a FUA write left its record open for 10 ms. Damage to both copies then passed as a tear, and a lost write on both as an interrupted one, although the guest had asked for a flush's promise.
+A FUA write is now a write and a flush. The fault point is `fua-without-flush`.

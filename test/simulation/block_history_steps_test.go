@@ -39,6 +39,12 @@ func (h *blockHistory) runPairStep(action string) {
 	switch action {
 	case "write":
 		h.awaitRequest(h.newWrite(block.OpWrite, 1))
+	case "FUA write":
+		request := h.newWrite(block.OpWrite, largeAreaBlocks)
+		request.FUA = true
+		h.awaitRequest(request)
+	case "empty witness":
+		h.Witness.Wipe()
 	case "large write":
 		h.awaitRequest(h.newWrite(block.OpWrite, largeAreaBlocks))
 	case "discard":

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,13 +14,17 @@ import (
 	"twindisk/internal/storage/checksum"
 )
 
-// The oracle allows any outcome that the design allows. Each history in testdata/histories.txt also requires one of them.
+// The oracle allows any outcome that the design allows. Each history in testdata also requires one of them.
 func TestBlockHistories(t *testing.T) {
-	content, err := os.ReadFile("testdata/histories.txt")
-	if err != nil {
-		t.Fatal(err)
+	paths, err := filepath.Glob("testdata/histories*.txt")
+	requireNoError(err)
+	var paragraphs []string
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireNoError(err)
+		paragraphs = append(paragraphs, strings.Split(strings.TrimSpace(string(content)), "\n\n")...)
 	}
-	for paragraph := range strings.SplitSeq(strings.TrimSpace(string(content)), "\n\n") {
+	for _, paragraph := range paragraphs {
 		if strings.HasPrefix(paragraph, "#") {
 			continue
 		}

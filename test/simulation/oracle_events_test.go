@@ -61,6 +61,7 @@ func (o *oracle) noteSwap() {
 			state, source := &b.copies[id], &b.copies[id.Peer()]
 			wasStale := state.isStale
 			state.isStale = o.g.isExcluded(id) && (wasStale || len(b.open) > 0)
+			o.followOpenWrites(id, b, wasStale)
 			// A resync copies nothing from a source that cannot prove its copy.
 			lacksWrite := !o.isValid(b, state.content) || !bytes.Equal(state.content, source.content)
 			if wasStale && !state.isStale && (b.mayBeBad || b.lostAt != 0) && lacksWrite {
@@ -72,6 +73,19 @@ func (o *oracle) noteSwap() {
 		}
 	}
 	o.noteFault()
+}
+
+// followOpenWrites follows a swap. A node that is listed again without a resync, because its peer was restored
+// together with the witness to an instant before the exclusion, still has the records that were open then.
+func (o *oracle) followOpenWrites(id block.NodeID, b *blockState, wasStale bool) {
+	state, backupTime := &b.copies[id], o.nodes[id.Peer()].rolledBackTo
+	isExclusionForgotten := backupTime > 0 && backupTime < o.g.excludedAt && o.witnessLostDataAt > o.g.excludedAt
+	switch {
+	case o.g.isExcluded(id) && o.g.excludedAt == o.g.Now():
+		state.openAtExclusion = slices.Clone(b.open)
+	case wasStale && !state.isStale && isExclusionForgotten:
+		b.open = append(b.open, state.openAtExclusion...)
+	}
 }
 
 func (o *oracle) noteWriteStart(volume string, w *write) {
@@ -95,7 +109,7 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 		if w.offset <= b.index*block.Size && (b.index+1)*block.Size <= w.offset+w.length && w.startedAt > b.lostAt {
 			b.lostAt, b.mayBeBad = 0, false
 		}
-		if w.isDegraded { // FUA closes nothing in sync.
+		if w.isDegraded || w.isFlushed {
 			b.closeWrites(func(other *write) bool { return other == w || other.getEndTime() < w.startedAt })
 		}
 		o.update(b)

@@ -70,7 +70,9 @@ type copyState struct {
 	// isTorn means that a power loss has mixed two versions, and that the block still has an open write.
 	isTorn bool
 	// isReopened means that the node's metadata has returned to a state in which the block may have an open record.
-	isReopened               bool
+	isReopened bool
+	// openAtExclusion holds the writes that were open when the witness last ceased to list the node.
+	openAtExclusion          []*write
 	repairedAt, readFailedAt time.Duration
 	// causes holds the causes with which a report may name the copy.
 	causes map[divergence.Cause]bool
@@ -180,6 +182,11 @@ func (o *oracle) hasFailedRead(id block.NodeID, b *blockState, since time.Durati
 	return failedAt > 0 && failedAt+diskTime > since
 }
 
+func (o *oracle) hasFailedMetadataRead(id block.NodeID) bool {
+	failedAt := o.nodes[id].metadataReadFailedAt
+	return failedAt > 0 && failedAt+diskTime > o.g.Now()
+}
+
 func (o *oracle) isOpen(b *blockState) bool {
 	isClosed := func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) }
 	isReopened := func(id block.NodeID) bool { return b.copies[id].isReopened }
@@ -200,6 +207,10 @@ func (o *oracle) update(b *blockState) {
 	if !isClass1 || isOpen && o.hasListedNode(isUnreadable) {
 		b.mayBeBad = true
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
+	}
+	// A start that cannot read the log leaves that node's copy unproven, so the other's tear stands.
+	if o.hasListedNode(func(id block.NodeID) bool { return b.copies[id].isTorn && o.hasFailedMetadataRead(id.Peer()) }) {
+		b.allowCause(divergence.Unverified, nodeA, nodeB)
 	}
 	// Only a listed node's metadata can show that the excluded one has missed no write.
 	hasDirtySet := o.hasListedNode(func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) })

@@ -183,7 +183,6 @@ func (v *Volume) complete(op *operation, err error) {
 		v.locks.Unlock(&op.lock)
 	}
 	if op.donor != nil {
-		op.donor.logEnd = max(op.donor.logEnd, op.logEnd)
 		v.completePart(op.donor, err)
 	}
 	if err == nil && op.isMirroredZeroing() {
@@ -202,9 +201,12 @@ func (v *Volume) completePart(op *operation, err error) {
 	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
-	if op.err == nil && op.needsPublication() {
+	switch {
+	case op.err == nil && op.isFUA && !faultpoint.IsActive("fua-without-flush"):
+		v.completeFUA(op)
+	case op.err == nil && op.needsPublication():
 		v.awaitPublication(op)
-	} else {
+	default:
 		v.resolveReports(op)
 	}
 }
@@ -247,7 +249,6 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 			op.isZeroing = !part.KeepAllocated
 			v.fillEdges(op)
 		})
-		parent.logEnd = op.logEnd
 		if err = part.Err; err != nil {
 			break
 		}

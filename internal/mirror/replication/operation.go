@@ -57,7 +57,7 @@ type operationState struct {
 	err                    error
 	abortCount             uint64
 	holdsLock, inSendOrder bool
-	// logEnd is what the witness must hold before a sole node acknowledges a flush or a FUA write.
+	// logEnd is what the witness must hold before a sole node acknowledges a flush.
 	logEnd wal.Offset
 	isFUA  bool
 	// failedDecisionCount counts the decisions that have left an open record under the write.

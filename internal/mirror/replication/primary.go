@@ -214,7 +214,7 @@ func (p *primary) closeRecord(op *operation) {
 	if v.policy.IsSoleAuthority && !faultpoint.IsActive("acknowledge-before-close") {
 		p.startSync(op)
 	} else {
-		op.step, op.logEnd = stepClosed, v.Replica.GetLogEnd()
+		op.step = stepClosed
 		p.advance(op)
 	}
 }
