@@ -7,9 +7,7 @@ Of 7,925 fresh seeds 6 fail, and of 4,350 with `-min-storage-faults 3` (marked *
 | Seeds | What happens | Cause |
 |---|---|---|
 | 24888, 28063 | Both nodes lose power up to 4 s after a readmission, and the witness is restored or emptied. The pair waits for `confirm-witness` or `promote --force`, because one node "has new or restored metadata" | Suspected: that node's stored dirty set is not empty yet, which counts as writes that its record does not explain. 5200 does the same |
-| 24491, 40288*, 42858*, 44500* | A resync overwrites the target's damaged copy without keeping it in the quarantine | Suspected: the source had a read error or a replaced image meanwhile, after which the block is dirty although no guest wrote it |
-| 43987* | The same for a block that a misdirected write has damaged 3 ms earlier | Not diagnosed |
-| 21327 | A restored node's old copy of one block is replaced without a report. The restore itself is logged | Not diagnosed. The block had an open write in an outage 1.5 s earlier |
+| 24491, 21327, 40288*, 42858*, 43987*, 44500* | A resync overwrote a damaged or restored copy without keeping or reporting it | [Fixed](../design/dirty-marks-and-reports.md). `TestBlockHistories` has the histories |
 | 24626, 28124 | A sole node whose log writes fail also fails the read of an intact block | The block has an open record, which it cannot close. In 24626 that is from before a takeover, and a later flush has succeeded without closing it |
 
 In 10793*, from an earlier run, the simulated operator promotes a node without running the `volume accept-image` that it asks for.

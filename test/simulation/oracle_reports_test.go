@@ -38,7 +38,9 @@ func (o *oracle) requireSafeOverwrite(id block.NodeID, b *blockState, content []
 // mayOverwriteDamage reports whether the bytes of d are kept, or need not be. A repair cannot keep what it cannot
 // read, or see damage that follows its read.
 func (o *oracle) mayOverwriteDamage(b *blockState, d *damage) bool {
-	isUnreadable := d.content == nil || b.copies[d.node].readFailedAt > max(d.time, o.g.Now()-10*diskTime)
+	readFailedAt := b.copies[d.node].readFailedAt
+	followsFailedRead := max(0, o.g.Now()-diskTime) < readFailedAt && readFailedAt < d.time
+	isUnreadable := d.content == nil || readFailedAt > max(d.time, o.g.Now()-10*diskTime) || followsFailedRead
 	return d.isExcused || isUnreadable || o.isGenuine(b, d.content) || o.mayBeInQuarantine(d.content) ||
 		d.previous != nil && d.time > o.g.Now()-diskTime && o.mayOverwriteDamage(b, d.previous)
 }

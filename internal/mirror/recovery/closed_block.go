@@ -33,6 +33,9 @@ type ClosedBlock struct {
 	PeerRole      PeerRole
 	// IsDirty means that either dirty set names the block or, during a resync, either log.
 	IsDirty bool
+	// IsWritten means that the cause of IsDirty is known to be a write. Otherwise it may be, for example, a replaced
+	// image, which makes every block dirty.
+	IsWritten bool
 	// DoDigestsDiffer means that both copies were read, and that their long digests differ.
 	DoDigestsDiffer bool
 }
@@ -77,7 +80,7 @@ func DecideClosedBlock(b ClosedBlock) ClosedDecision {
 	case isPrimaryMatching && (b.PeerRole == PeerAbsent || isPeerMatching && !b.DoDigestsDiffer): // Row 3.
 		return ClosedDecision{Serve, b.Primary.Content, false}
 	case isPrimaryMatching: // Row 3, if the peer's copy differs.
-		return ClosedDecision{ServeAndCopy, b.Primary.Content, !b.IsDirty}
+		return ClosedDecision{ServeAndCopy, b.Primary.Content, !b.mayPeerLackWrite(expected)}
 	case isPeerMatching && b.doesPeerTableMatch(expected): // Row 4.
 		return ClosedDecision{RepairPrimary, b.Peer.Content, true}
 	default: // Row 5.
@@ -95,6 +98,11 @@ func (c ClosedCopy) matches(expected checksum.Sum) bool {
 // isPeerUpToDate reports whether the peer has received the block's last write.
 func (b ClosedBlock) isPeerUpToDate() bool {
 	return b.PeerRole == PeerListed || b.PeerRole == PeerUnlisted && !b.IsDirty
+}
+
+// mayPeerLackWrite reports whether a write can explain a difference between the copies.
+func (b ClosedBlock) mayPeerLackWrite(expected checksum.Sum) bool {
+	return b.IsDirty && (b.IsWritten || !isKnown(expected) || b.Peer.Expected != expected)
 }
 
 // canTakePeerSum excludes an Unknown of the peer, which may have missed the scan that stored the lost checksum.

@@ -117,6 +117,7 @@ func TestDecideClosedBlock(t *testing.T) {
 		"corrupt peer":            {good, corrupt, PeerListed, isClean, ClosedDecision{ServeAndCopy, next, true}},
 		"each matches its own":    {good, stale, PeerListed, isClean, ClosedDecision{ReportUndecided, next, true}},
 		"dirty":                   {good, stale, PeerUnlisted, isDirty, ClosedDecision{ServeAndCopy, next, false}},
+		"dirty, equal tables":     {good, corrupt, PeerUnlisted, isDirty, ClosedDecision{ServeAndCopy, next, true}},
 		"unreadable primary":      {unreadable, good, PeerUnlisted, isDirty, ClosedDecision{RepairPrimary, next, true}},
 		"the peer is no source":   {corrupt, good, PeerNoSource, isClean, ClosedDecision{FailRead, next, true}},
 		"peer's table disagrees":  {corrupt, lostSum, PeerListed, isClean, ClosedDecision{FailRead, next, true}},
@@ -147,6 +148,6 @@ func TestCollidingChecksums(t *testing.T) {
 	good := ClosedCopy{Expected: next, Content: next}
 	b := ClosedBlock{Primary: good, Peer: good, PeerRole: PeerListed, DoDigestsDiffer: true}
 	require.Equal(t, ClosedDecision{ReportUndecided, next, true}, DecideClosedBlock(b))
-	b.PeerRole, b.IsDirty = PeerUnlisted, true
+	b.PeerRole, b.IsDirty, b.IsWritten = PeerUnlisted, true, true
 	require.Equal(t, ClosedDecision{ServeAndCopy, next, false}, DecideClosedBlock(b), "the peer has missed a write")
 }

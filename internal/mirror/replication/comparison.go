@@ -29,6 +29,8 @@ type comparison struct {
 	hasVolumeReport     bool
 	// isFirstCopy means that a replica has never held the volume, and has had a blank image.
 	isFirstCopy bool
+	// hasReplacedImage marks the sides whose dirty set has every block for that reason.
+	hasReplacedImage [2]bool
 	// followsPromotion means that an operator has discarded the content of the peer.
 	followsPromotion bool
 	// unsynced holds the blocks that may differ, which keep the pair from being in sync.
@@ -44,6 +46,8 @@ type comparison struct {
 func newComparison(own *replica.Replica, join Join) comparison {
 	c, sets := comparison{roles: join.getRoles()}, own.GetSets()
 	c.followsPromotion, c.isFirstCopy = join.followsPromotion, needsFirstCopy(join.Own) || needsFirstCopy(join.Peer)
+	c.hasReplacedImage[local] = join.Own.Condition == volumestate.ImageReplaced
+	c.hasReplacedImage[remote] = join.Peer.Condition == volumestate.ImageReplaced
 	c.unsynced.AddSet(sets.Dirty)
 	c.unsynced.AddSet(sets.Open)
 	if join.Peer.IsRolledBack(join.Own) {

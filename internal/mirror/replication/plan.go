@@ -194,8 +194,16 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 		p.noteDamage(b, target) // A record is closed only once both nodes have the write.
 	} else if found := &b.copies[target]; p.needsCopy && len(listed) > 1 {
 		p.keepsOverwritten = found.Content != found.Stored && found.Content != input.New // Under restored metadata, it may be a later write.
+	} else if p.needsCopy && r.roles[target] == recovery.PeerNoSource && !r.doesRecordExplain(&b.copies[p.source], found) {
+		p.noteDamage(b, target)
 	}
 	return p, decision.Sum
+}
+
+// doesRecordExplain reports whether target, whose replica is no source, may differ from source because of a write.
+func (r *reconciliation) doesRecordExplain(source, target *replica.Copy) bool {
+	isVersionOfRecord := !target.IsUnreadable && (target.Content == source.Stored || target.Content == source.OpenSum)
+	return isVersionOfRecord || source.IsDirty || r.isFullCopyExpected(target) || faultpoint.IsActive("record-explains-restore")
 }
 
 // planClosedBlock applies table C.
@@ -208,12 +216,14 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 		PeerRole: r.roles[authority.getOpposite()], DoDigestsDiffer: len(b.sides) > 1 && b.doReadableCopiesDiffer(),
 	}
 	// The dirty sets keep a compared block until the next SaveProgress.
-	input.IsDirty = isUnsynced && (own.IsDirty || other.IsDirty || other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty"))
 	isNoSource, followsPromotion := input.PeerRole == recovery.PeerNoSource, r.volume.comparison.followsPromotion
+	isExplained := other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty")
 	if isNoSource { // Its own dirty set has every block, and explains none.
-		isNew := r.volume.comparison.isFirstCopy || other.Stored == checksum.Unknown && other.Content == checksum.Zero
-		input.IsDirty = isUnsynced && (own.IsDirty || r.job.Origin != nil || followsPromotion || isNew)
+		isExplained = r.isFullCopyExpected(other)
 	}
+	input.IsDirty = isUnsynced && (own.IsDirty || isExplained || other.IsDirty && !isNoSource)
+	hasExactDirtySet := !r.volume.comparison.hasReplacedImage[authority] || faultpoint.IsActive("replaced-image-explains-damage")
+	input.IsWritten = isExplained || own.IsDirty && hasExactDirtySet
 	decision := recovery.DecideClosedBlock(input)
 	switch decision.Action {
 	case recovery.ReportUndecided:
@@ -247,6 +257,12 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 		p.cause, p.isDamaged = "", [2]bool{} // The rejection is reported. The target may merely have missed the write.
 	}
 	return p, decision.Sum
+}
+
+// isFullCopyExpected reports that target, whose replica is no source, is not supposed to hold the volume's content.
+func (r *reconciliation) isFullCopyExpected(target *replica.Copy) bool {
+	c, isBlank := &r.volume.comparison, target.Stored == checksum.Unknown && target.Content == checksum.Zero
+	return c.isFirstCopy || c.followsPromotion || r.job.Origin != nil || isBlank
 }
 
 func (b *examinedBlock) doReadableCopiesDiffer() bool {

@@ -126,13 +126,20 @@ func (r *reconciliation) settle(t *task.Task, s side, run plannedRun, content []
 	}
 	settlement := newSettlement(&header, sums, content)
 	// Once the record has ended, only the dirty set tells that an earlier state of an unlisted peer lacks the blocks.
-	settlement.IsAlone = run.isOpen && r.roles[remote] != recovery.PeerListed || run.verdict == useSource && r.caller == nil
+	settlement.IsAlone = run.isOpen && r.roles[remote] != recovery.PeerListed || r.caller == nil && r.changesSums(run)
 	v.primary.diskOperationCount++
 	defer v.primary.endDiskOperation()
 	if err := v.Replica.Settle(t, settlement); err != nil {
 		return fmt.Errorf("%w: %w", errLocalWrite, err)
 	}
 	return nil
+}
+
+// changesSums reports that run gives the local table other checksums. A block that merely stops being bad has had no
+// write, so a dirty mark would hide damage to the peer's copy.
+func (r *reconciliation) changesSums(run plannedRun) bool {
+	hasNewSum := slices.ContainsFunc(r.getCopies(local, run.blocks), mismatchesTable)
+	return run.verdict == useSource && (hasNewSum || faultpoint.IsActive("recovered-block-is-dirty"))
 }
 
 // newSettlement returns what a header with the flag Repair asks for.

@@ -1,0 +1,8 @@
+# Changed tests: reports of a resync, and the metadata of large volumes
+
+| Test | Change | Reason |
+|---|---|---|
+| The oracle's `mayOverwriteDamage` | Bytes need not be kept if a read of that copy failed before the damage, and within the last `diskTime`. A report is still required | A repair cannot see damage that follows its failed read (seed 43987 at a0f6aecc). An independent reader confirmed it |
+| History "An interrupted write explains the copy of a restored node" | Split. Its steps now require a report and the kept bytes. A new history restores the version before the write, and requires no report | [Stricter](dirty-marks-and-reports.md) |
+| Histories "A removed image is reported" and "... beside a missed write" | They also require `checksum-mismatch` for the block | The same |
+| `TestCollidingChecksums` | Sets the new input `IsWritten` | It describes a missed write |
