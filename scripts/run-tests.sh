@@ -1,8 +1,8 @@
 #!/bin/bash
 # Runs the tests of PACKAGES (default: ./...), and passes its arguments to `go test`.
 #
-# Most tests wait for real timeouts, and suffer from a busy machine. The simulator, the Spin
-# models and the fault points need only CPU time, so they run beside those at a low priority.
+# Most tests wait for real timeouts, and suffer from a busy machine. So the simulator, the models
+# and the fault points, which need only CPU time, run before them.
 # The expected failures run last, since some of them fill a disk's queue or a CPU on purpose.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -11,10 +11,11 @@ readonly go=${GO:-go}
 read -ra patterns <<<"${PACKAGES:-./...}"
 cpu_count=$(nproc)
 packages=$("$go" list "${patterns[@]}")
-batch_packages=() system_packages=() unit_packages=() known_bug_packages=()
+simulator_packages=() batch_packages=() system_packages=() unit_packages=() known_bug_packages=()
 for package in $packages; do
 	case $package in
-	*/spec | */spec/* | */test/simulation* | */test/faultpoint) batch_packages+=("$package") ;;
+	*/test/simulation) simulator_packages+=("$package") ;;
+	*/spec | */spec/* | */test/simulation/* | */test/faultpoint) batch_packages+=("$package") ;;
 	*/test/knownbugs) known_bug_packages+=("$package") ;;
 	*/test/campaign) system_packages=("$package" "${system_packages[@]}") ;; # It takes longest.
 	*/test/*) system_packages+=("$package") ;;
@@ -26,17 +27,22 @@ real_time_packages=("${system_packages[@]}" "${unit_packages[@]}")
 # Otherwise both commands would compile the dependencies. `make lint` runs go vet.
 "$go" list -export "${patterns[@]}" >/dev/null
 readonly command=("$go" test -count 1 -vet off -timeout 40m)
-exit_status=0
+exit_status=0 exec_flag=()
 if ((${#batch_packages[@]})); then
 	# A background command would otherwise ignore Ctrl-C.
-	env --default-signal=INT nice -n 10 "${command[@]}" "${batch_packages[@]}" "$@" &
+	env --default-signal=INT "${command[@]}" "${batch_packages[@]}" "$@" &
+fi
+if ((${#simulator_packages[@]})); then
+	# Its tests run one after another, and most use one CPU. The arguments may hold a -run of their own.
+	(($#)) || exec_flag=(-exec "$PWD/scripts/run-each-test.sh")
+	"${command[@]}" "${exec_flag[@]}" "${simulator_packages[@]}" "$@" || exit_status=1
+fi
+if ((${#batch_packages[@]})); then
+	wait $! || exit_status=1
 fi
 if ((${#real_time_packages[@]})); then
 	# Each package runs one test per CPU, so more packages at once would only overload the machine.
 	"${command[@]}" -p $((cpu_count < 4 ? cpu_count : 4)) "${real_time_packages[@]}" "$@" || exit_status=1
-fi
-if ((${#batch_packages[@]})); then
-	wait $! || exit_status=1
 fi
 if ((${#known_bug_packages[@]})); then
 	"${command[@]}" "${known_bug_packages[@]}" "$@" || exit_status=1

@@ -115,11 +115,11 @@ func TestRestoreOfSoleNodeLosesNoFlushThatPrecededItsNextLeaseRenewal(t *testing
 	p := fillPair(t, pair.Pair)
 	p.degrade()
 	p.writeBlocks(recentIndex, 10, "before the backup")
+	disk := p.OpenDisk(nodeA, "vm00") // A sole node grants a token only with the witness.
 	setCut(true, pair.witnessProxies[nodeA])
 	restoreMetadata, restoreImage := p.backUpMetadata(nodeA), backUpFiles(t, p.listFiles("volumes/*.img", 1))
 
 	p.writeUnflushed(soleWriteIndex, soleWriteCount, "after the backup")
-	disk := p.OpenDisk(nodeA, "vm00")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	require.Error(t, disk.Flush(ctx), "a flush was acknowledged without the witness")

@@ -111,7 +111,7 @@ func TestBlockThatGuestHasReadAfterOutageSurvivesFailover(t *testing.T) {
 			p.StartNodes(pairtest.Nodes...)
 			require.Equal(t, nodeA, p.waitUntilServing())
 			p.RequireContent(nodeA, "vm00", firstOldIndex*block.Size, data)
-			p.AwaitInSync()
+			p.AwaitProven() // Only the image check finds damage to the secondary's copy of a closed block.
 			p.cutPower(nodeA)
 			p.AwaitDegraded(nodeB)
 			p.RequireContent(nodeB, "vm00", firstOldIndex*block.Size, data)

@@ -1,0 +1,6 @@
+# Tests changed after failures in CI
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestBlockThatGuestHasReadAfterOutageSurvivesFailover` | It waits for the image check before the primary loses power | It damages a closed block of the secondary. Format 4 compared the block's marked region before the pair was in sync; format 5 leaves it to the image check, and the guarantees say that losing the other node before then fails the read. The test raced with that check, and lost once |
+| `TestRestoreOfSoleNodeLosesNoFlushThatPrecededItsNextLeaseRenewal` | It opens the disk before it cuts the witness off | A sole node grants a token only once the witness holds its log position. The writes, the refused flush and the checks are the same |
