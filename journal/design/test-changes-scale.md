@@ -6,3 +6,4 @@
 | History "An interrupted write explains the copy of a restored node" | Split. Its steps now require a report and the kept bytes. A new history restores the version before the write, and requires no report | [Stricter](dirty-marks-and-reports.md) |
 | Histories "A removed image is reported" and "... beside a missed write" | They also require `checksum-mismatch` for the block | The same |
 | `TestCollidingChecksums` | Sets the new input `IsWritten` | It describes a missed write |
+| `TestStoreNeedsNoFreeSpace` | The sparse volume's blocks are written, and written back, before the disk fills | `State.Allocate` no longer exists. A new test covers segments that were never written back |

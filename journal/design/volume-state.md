@@ -32,8 +32,22 @@ So `volumestate` owns the checksum table too, and one commit covers the header, 
 A thick volume's files take 0.26% of its size: 0.2% for the table, and the rest for two areas in two files. Each area holds the largest base: one bit for each block in two sets,
 four backup sets, and 1,024 runs for each segment. The table writes back above that number, which costs at most 256 bytes for each run.
 
-The plan allocated all but the table's pages with a sparse volume too. That is 2.4 GB for an empty 4 TB volume, so the state's share of a segment is now allocated with that segment's pages, before the first write to it.
-Such a volume starts with under 8 MiB. Sets that are irregular in segments that were never written can exceed the reservation. The files then grow like any other.
+## Sparse volumes
+
+The plan allocated all but the table's pages with a sparse volume too. That is 2.4 GB for an empty 4 TB volume.
+
+| Option | Verdict |
+|---|---|
+| Allocate a segment's pages and its share of the state before the first write to it | Built first. A scattered write of 4 KiB waited for 330 KB in four operations on threads: [S204](../bugs/S204-first-writes-wait-for-metadata.md) |
+| The same in batches, or behind the write | Not built. 40 volumes of 100 GB still allocate 10 GB in their first seconds, for 80 MB of data each second |
+| Keep room for twice the current base | Not built. A sole node's dirty set can outgrow that on a full disk, and a failed checkpoint stops every volume |
+| **Allocate before a write-back** | Chosen. A segment without pages has a run for each written block, so room for its runs also bounds its sets. Exceeding that room starts a write-back, which doubles as the trigger to grow |
+
+One run of 5 s of `uniform` without a prefill, on 10 volumes of 100 GB on tmpfs, on a host that lost 1.5 to 2.2 cores to other machines:
+the p99 fell from 1,235 ms to 25 ms, against 0.4.0's 51 ms. The stored set of allocated segments is gone too.
+
+The cost: on a full disk, the runs of a segment without pages stay in memory. If the table was congested by those alone when the disk filled, that volume's writes and discards fail with `ENOSPC`
+until 400 KB are free. Sets that are irregular in segments that were never written can exceed the reservation. The files then grow like any other.
 
 ## Torn pages of the table
 

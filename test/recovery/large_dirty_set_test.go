@@ -57,7 +57,7 @@ func addDirtyBlocks(t *testing.T, p *pairtest.Pair, blocks *rangeset.Set) {
 				return err
 			}
 			state, err := volumestate.Open(t, volumestate.Options{
-				FileSystem: disk, Executor: loop, Cache: checksum.NewCache(16 * mib), Path: prefix,
+				FileSystem: disk, Scheduler: task.NewScheduler(loop), Cache: checksum.NewCache(16 * mib), Path: prefix,
 				ID: xxh3.HashStringSeed(superblock.Membership.Disk, volumeID),
 			})
 			if err != nil {

@@ -139,7 +139,7 @@ func (r *pageRead) finishRead(content page, isUnreadable bool) {
 	r.table, r.next, r.waiters = nil, nil, slices.Delete(r.waiters, 0, len(r.waiters))
 	table.cache.pageReads.Put(r)
 	if target.reads == nil && table.isWritingBack(target) {
-		table.writeBack.readPages()
+		table.writeBack.start()
 	}
 	table.finishOperation()
 }

@@ -20,6 +20,9 @@ const urgentRunCount = 4096
 // callbacks run there, never inside the call that registers them. Ranges are in
 // blocks, and a range outside [0, 1<<32) panics.
 type Table struct {
+	// BeforeWriteBack, unless it is nil, precedes each write-back of runs, which fails if done receives an error.
+	BeforeWriteBack func(segmentIndex int64, done func(error))
+
 	batch batch
 	// usesBatch is false if the cache is too small for batches.
 	usesBatch bool
@@ -196,11 +199,11 @@ func (t *Table) HasUnknown(first, count int64) bool {
 	return false
 }
 
-// CollectUsedSegments returns the indexes of the segments that have pages or runs. It follows Open.
-func (t *Table) CollectUsedSegments() *rangeset.Set {
+// CollectStoredSegments returns the indexes of the segments that have been written back.
+func (t *Table) CollectStoredSegments() *rangeset.Set {
 	var indexes rangeset.Set
 	for index, candidate := range t.segments {
-		if !candidate.isShared() {
+		if candidate.pages != nil {
 			indexes.Add(rangeset.Range{First: int64(index), Count: 1})
 		}
 	}
@@ -317,6 +320,9 @@ func (t *Table) resizeRuns(target *segment, capacity int) {
 }
 
 func (t *Table) shrinkRuns(target *segment) { t.resizeRuns(target, len(target.runs)) }
+
+// GetRunCapacity returns the number of runs for which the table has memory.
+func (t *Table) GetRunCapacity() int64 { return t.runBytes.Load() / runSize }
 
 // getMeanRunBytes returns the mean size of the run arrays.
 func (t *Table) getMeanRunBytes() int64 { return t.runBytes.Load() / max(1, t.arrayCount) }

@@ -65,9 +65,8 @@ func (t *Table) IsCongested() bool {
 	return t.cache.runBytes.Load() > t.cache.hardLimit && runBytes > 0 || runBytes > t.runLimit+t.runLimit/4
 }
 
-// LimitSummary bounds the runs of a table of which segmentCount segments have sums. The table is congested before its
-// summary exceeds GetMaxSummarySize.
-func (t *Table) LimitSummary(segmentCount int64) { t.runLimit = getRunLimit(segmentCount) }
+// LimitSummary bounds the runs, so that the table is congested before its summary exceeds GetMaxSummarySize.
+func (t *Table) LimitSummary(shareCount int64) { t.runLimit = getRunLimit(shareCount) }
 
 func (t *Table) exceedsRunLimit() bool { return t.runBytes.Load() > t.runLimit }
 
@@ -141,7 +140,7 @@ func (t *Table) startWriteBack() {
 	t.writeBack, t.wasRepairing = job, job.onRepaired != nil
 	t.operationCount++
 	if job.target.reads == nil {
-		job.readPages()
+		job.start()
 	}
 }
 
@@ -175,8 +174,8 @@ func (t *Table) selectVictim() *segment {
 	return nil
 }
 
-// readPages copies the segment's runs and states, and reads both copies of the pages that they span.
-func (w *writeBack) readPages() {
+// start follows the last read of the segment's pages. It copies the segment's runs and states.
+func (w *writeBack) start() {
 	table := w.table
 	m, isReused := table.cache.merges.Get().(*merge)
 	if !isReused {
@@ -188,6 +187,21 @@ func (w *writeBack) readPages() {
 	m.span, m.runs = w.target.selectWork(m.runs[:0], w.onRepaired != nil)
 	for index := m.span.first; index < m.span.end; index++ {
 		m.states[index] = w.target.getPageState(index)
+	}
+	if table.BeforeWriteBack == nil || w.onRepaired != nil {
+		w.readPages(nil)
+	} else {
+		table.BeforeWriteBack(int64(w.target.index), w.readPages)
+	}
+}
+
+// readPages reads both copies of the pages that the runs span, unless BeforeWriteBack has failed with err.
+func (w *writeBack) readPages(err error) {
+	table, m := w.table, w.merge
+	if err != nil {
+		m.mergeResult = mergeResult{}
+		w.finishWriteBack(false, err)
+		return
 	}
 	startMerge := func() { table.executor.Offload(m.mergePages, w.writePages) }
 	if m.span.first == m.span.end {

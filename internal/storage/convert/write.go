@@ -71,12 +71,6 @@ func (c *converter) writeVolume(t *task.Task, log *replica.Store, v *oldVolume) 
 }
 
 func (c *converter) correctTable(t *task.Task, v *oldVolume, state *volumestate.State) error {
-	for run := range state.Table.CollectUsedSegments().Runs(rangeset.Range{Count: v.blocks.Count}) {
-		const size = checksum.SegmentBlockCount
-		if err := state.Allocate(t, rangeset.Range{First: run.First * size, Count: run.Count * size}); err != nil {
-			return err
-		}
-	}
 	for _, index := range slices.Sorted(maps.Keys(v.corrections)) {
 		if err := storeSums(t, state, index, []checksum.Sum{v.corrections[index]}); err != nil {
 			return err
@@ -107,9 +101,6 @@ func (c *converter) rebuildTable(t *task.Task, v *oldVolume, state *volumestate.
 }
 
 func storeSums(t *task.Task, state *volumestate.State, first int64, sums []checksum.Sum) error {
-	if err := state.Allocate(t, rangeset.Range{First: first, Count: int64(len(sums))}); err != nil {
-		return err
-	}
 	state.Table.Set(first, sums)
 	return waitForWriteBack(t, state.Table)
 }

@@ -2,12 +2,10 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/checksum"
 )
 
 // Change says what a Settlement does to the image.
@@ -57,11 +55,6 @@ func (r *Replica) Settle(t *task.Task, s Settlement) error {
 }
 
 func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
-	if !s.IsBad && !r.state.IsAllocated(s.Blocks) && slices.ContainsFunc(s.Sums, isDataSum) {
-		if err := r.allocateSums(t, s.Blocks); err != nil {
-			return err
-		}
-	}
 	switch s.Change {
 	case WriteContent:
 		var op store.Op
@@ -73,8 +66,6 @@ func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
 	}
 	return nil
 }
-
-func isDataSum(sum checksum.Sum) bool { return sum != checksum.Zero }
 
 // Reach makes later writes use positions above position.
 func (r *Replica) Reach(position Position) { r.position = max(r.position, position) }

@@ -338,7 +338,7 @@ func (s *Store) NewHeader() volumestate.Header {
 // GetStateOptions returns the options for the metadata of a volume, which only scheduler's loop may use.
 func (s *Store) GetStateOptions(scheduler *task.Scheduler, volumeID uint64, metadataPrefix string) volumestate.Options {
 	return volumestate.Options{
-		FileSystem: s.options.Files, Executor: scheduler.Executor, Cache: s.options.Checksums, Path: metadataPrefix,
+		FileSystem: s.options.Files, Scheduler: scheduler, Cache: s.options.Checksums, Path: metadataPrefix,
 		ID: xxh3.HashStringSeed(s.options.DiskID, volumeID),
 	}
 }

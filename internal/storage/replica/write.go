@@ -40,7 +40,7 @@ type Write struct {
 	OnDone func(error)
 
 	replica *Replica
-	// awaitedCount counts what must precede the image write: the record, Apply, and the allocation of checksum pages.
+	// awaitedCount counts what must precede the image write: the record and Apply.
 	awaitedCount int
 	err          error
 	stallToken   uint32
@@ -108,15 +108,6 @@ func (r *Replica) Append(w *Write) {
 	added := pendingRecord{position: w.Position, blocks: w.Blocks, sumCount: uint8(len(w.Sums))}
 	copy(added.sums[:], w.Sums)
 	r.pending.Push(added)
-	if len(w.Sums) > 0 && !r.state.IsAllocated(w.Blocks) {
-		w.awaitedCount++
-		r.Go(func(t *task.Task) { w.finishStep(r.allocateSums(t, w.Blocks)) })
-	}
-}
-
-func (r *Replica) allocateSums(t *task.Task, blocks rangeset.Range) error {
-	defer r.Image.Stall.End(r.Image.Stall.Begin())
-	return r.store.countDiskError(r.metadataPrefix, r.state.Allocate(t, blocks))
 }
 
 // Apply writes w to the image, as soon as its record is durable.

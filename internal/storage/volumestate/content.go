@@ -9,13 +9,14 @@ import (
 	"twindisk/internal/base/rangeset"
 )
 
-// setCount counts State.Dirty, State.Bad, State.allocated and State.Changed.
-const setCount = 3 + MaxBackupCount
+// setCount counts State.Dirty, State.Bad and State.Changed.
+const setCount = 2 + MaxBackupCount
 
 // storedHeader is the first section of a commit.
 type storedHeader struct {
 	Header
 	BlockCount int64 `json:"block_count"`
+	ShareCount int64 `json:"share_count"`
 	IsSparse   bool  `json:"is_sparse"`
 }
 

@@ -29,7 +29,7 @@ func openFiles(t *task.Task, options Options) (stateFiles, tableFiles filePair, 
 	var files []store.File
 	err = t.Offload(func() error {
 		for _, path := range ListPaths(options.Path) {
-			file, err := options.FileSystem.Open(path, true, options.Executor)
+			file, err := options.FileSystem.Open(path, true, options.Scheduler.Executor)
 			if err != nil {
 				return errors.Join(err, closeFiles(files))
 			}

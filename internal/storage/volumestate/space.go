@@ -1,13 +1,21 @@
 package volumestate
 
 import (
+	"cmp"
 	"fmt"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
 )
+
+// This file allocates the four files. The state files grow in shares. A share has room for the sets of one segment
+// and for checksum.RunsPerShare runs, and a thick volume has one for each segment.
+//
+// A sparse volume allocates only before a write-back of its table, which no guest waits for. Until then the sums of a
+// segment are runs, and its sets cannot be more irregular than those.
 
 const (
 	maxBlockCount = 1 << 32
@@ -17,86 +25,113 @@ const (
 	maxHeaderSize = 4 << 10
 	// maxRecordsSize holds the records of about 700 small writes.
 	maxRecordsSize = 32 << 10
+	// minSpareShares is the least that a sparse volume allocates ahead of its need.
+	minSpareShares = 4
 )
 
-// getMaxBaseSize returns the size of the largest base of a volume with blockCount blocks, in which only
-// segmentCount segments have sums or irregular sets.
-func getMaxBaseSize(blockCount, segmentCount int64) int64 {
+// space is what is allocated for a state.
+type space struct {
+	blockCount, shareCount int64
+	isSparse               bool
+	// segments holds the segments of the table whose pages are allocated.
+	segments rangeset.Set
+	mutex    task.Mutex
+}
+
+func countSegments(blockCount int64) int64 {
+	return divideRoundingUp(blockCount, checksum.SegmentBlockCount)
+}
+
+// getMaxBaseSize returns the size of the largest base of a volume with blockCount blocks and shareCount shares.
+func getMaxBaseSize(blockCount, shareCount int64) int64 {
 	const bitsPerExtent = 2*ExtentSize/block.Size + MaxBackupCount // Dirty and Bad have a bit for each block.
-	bitmapSize := segmentCount * checksum.SegmentBlockCount * block.Size / ExtentSize * bitsPerExtent / 8
+	bitmapSize := shareCount * checksum.SegmentBlockCount * block.Size / ExtentSize * bitsPerExtent / 8
 	const regularSegmentSize = 32 // One record of the summary, and one run in each of two sets.
-	regularSize := divideRoundingUp(blockCount, checksum.SegmentBlockCount) * regularSegmentSize
-	return maxHeaderSize + maxRecordsSize + regularSize + bitmapSize + checksum.GetMaxSummarySize(segmentCount)
+	regularSize := countSegments(blockCount) * regularSegmentSize
+	return maxHeaderSize + maxRecordsSize + regularSize + bitmapSize + checksum.GetMaxSummarySize(shareCount)
 }
 
 // GetMaxSize returns the total size of the files of a volume with blockCount blocks, once all of it is allocated.
 func GetMaxSize(blockCount int64) int64 {
 	const areaCount, copyCount = 2, 2
-	segmentCount := divideRoundingUp(blockCount, checksum.SegmentBlockCount)
+	segmentCount := countSegments(blockCount)
 	return copyCount * (segmentCount*checksum.SegmentSize + areaCount*getMaxBaseSize(blockCount, segmentCount))
 }
 
-// findSegments returns the segments of the table that hold the sums of blocks.
-func findSegments(blocks rangeset.Range) rangeset.Range {
-	const size = checksum.SegmentBlockCount
-	return rangeset.Between(blocks.First/size, divideRoundingUp(blocks.End(), size))
-}
-
 // GetBlockCount returns the size of the volume.
-func (s *State) GetBlockCount() int64 { return s.blockCount }
+func (s *State) GetBlockCount() int64 { return s.space.blockCount }
 
 // Grow allocates the metadata of a volume of at least blockCount blocks. The next Store makes the size durable.
 func (s *State) Grow(t *task.Task, blockCount int64) error {
 	if blockCount > maxBlockCount {
 		return fmt.Errorf("blockCount %d exceeds the limit of %d", blockCount, int64(maxBlockCount))
 	}
-	var segments rangeset.Range
-	if !s.isSparse {
-		segments = findSegments(rangeset.Range{Count: blockCount})
+	s.space.mutex.Lock(t)
+	defer s.space.mutex.Unlock()
+	blockCount = max(blockCount, s.space.blockCount)
+	segments := s.Table.CollectStoredSegments()
+	shareCount := cmp.Or(s.space.shareCount, s.countNeededShares(segments.Count())+minSpareShares)
+	if !s.space.isSparse {
+		segments.Add(rangeset.Range{Count: countSegments(blockCount)})
+		shareCount = segments.Count()
 	}
-	return s.allocateSegments(t, blockCount, segments)
-}
-
-// IsAllocated reports whether the metadata of blocks is allocated, as it always is unless the volume is sparse.
-func (s *State) IsAllocated(blocks rangeset.Range) bool {
-	segments := findSegments(blocks)
-	return !s.isSparse || s.allocated.CountRange(segments) == segments.Count
-}
-
-// Allocate precedes the first write to blocks of a sparse volume. A discard does not need it.
-func (s *State) Allocate(t *task.Task, blocks rangeset.Range) error {
-	return s.allocateSegments(t, s.blockCount, findSegments(blocks))
-}
-
-// allocateSegments allocates the pages of segments in the table files, and their share of the state files.
-func (s *State) allocateSegments(t *task.Task, blockCount int64, segments rangeset.Range) error {
-	s.allocationMutex.Lock(t)
-	defer s.allocationMutex.Unlock()
-	var missing rangeset.Set
-	missing.Add(segments)
-	missing.RemoveSet(&s.allocated)
-	blockCount = max(blockCount, s.blockCount)
-	if err := s.reserveSpace(t, blockCount, s.allocated.Count()+missing.Count(), &missing); err != nil {
+	intentOffset := checksum.GetIntentOffset(blockCount)
+	err := s.allocatePages(t, segments)
+	if err == nil {
+		err = s.tableFiles.allocate(t, intentOffset, block.Size)
+	}
+	if err == nil {
+		err = s.allocateShares(t, blockCount, shareCount)
+	}
+	if err != nil {
 		return fmt.Errorf("allocate the metadata of %d blocks: %w", blockCount, err)
 	}
-	s.blockCount = blockCount
-	s.allocated.AddSet(&missing)
+	s.space.blockCount = blockCount
 	s.Table.SetBlockCount(blockCount)
-	s.Table.LimitSummary(s.allocated.Count())
 	return nil
 }
 
-func (s *State) reserveSpace(t *task.Task, blockCount, segmentCount int64, segments *rangeset.Set) error {
+// prepareWriteBack allocates the pages of a segment, and more shares if the table has outgrown them.
+func (s *State) prepareWriteBack(t *task.Task, segmentIndex int64) error {
+	s.space.mutex.Lock(t)
+	defer s.space.mutex.Unlock()
+	var err error
+	if neededCount := s.countNeededShares(s.space.segments.Count() + 1); neededCount > s.space.shareCount {
+		err = s.allocateShares(t, s.space.blockCount, neededCount+max(neededCount/4, minSpareShares))
+	}
+	// A write-back frees memory, so only a segment without a share depends on that growth.
+	if err != nil && !s.space.segments.Contains(segmentIndex) && s.space.segments.Count() >= s.space.shareCount {
+		return err
+	}
+	var segments rangeset.Set
+	segments.Add(rangeset.Range{First: segmentIndex, Count: 1})
+	return s.allocatePages(t, &segments)
+}
+
+// countNeededShares returns the shares for the table's runs, and for segmentCount segments with pages.
+func (s *State) countNeededShares(segmentCount int64) int64 {
+	return segmentCount + s.Table.GetRunCapacity()/checksum.RunsPerShare
+}
+
+// allocatePages allocates the pages of those segments that lack them, and changes segments.
+func (s *State) allocatePages(t *task.Task, segments *rangeset.Set) error {
+	segments.RemoveSet(&s.space.segments)
 	for run := range segments.Runs(rangeset.Range{Count: maxBlockCount}) {
-		if err := s.tableFiles.allocate(t, run.First*checksum.SegmentSize, run.Count*checksum.SegmentSize); err != nil {
+		op := store.Op{Kind: store.Allocate, Offset: run.First * checksum.SegmentSize, Length: run.Count * checksum.SegmentSize}
+		if err := s.tableFiles.runOps(t, op); err != nil {
 			return err
 		}
+		s.space.segments.Add(run)
 	}
-	if blockCount != s.reservedBlockCount {
-		if err := s.tableFiles.allocate(t, checksum.GetIntentOffset(blockCount), block.Size); err != nil {
-			return err
-		}
-		s.reservedBlockCount = blockCount
+	return nil
+}
+
+func (s *State) allocateShares(t *task.Task, blockCount, shareCount int64) error {
+	shareCount = min(shareCount, countSegments(blockCount))
+	if err := s.chain.reserve(t, getMaxBaseSize(blockCount, shareCount)); err != nil {
+		return err
 	}
-	return s.chain.reserve(t, getMaxBaseSize(blockCount, segmentCount))
+	s.space.shareCount = shareCount
+	s.Table.LimitSummary(shareCount)
+	return nil
 }

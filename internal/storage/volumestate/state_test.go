@@ -52,7 +52,7 @@ func newFixture(t testing.TB, seed uint64) *fixture {
 func (f *fixture) startProcess() {
 	process := f.host.StartProcess()
 	f.scheduler = task.NewScheduler(process.NewExecutor())
-	f.options.FileSystem, f.options.Executor = process.FileSystem(), f.scheduler.Executor
+	f.options.FileSystem, f.options.Scheduler = process.FileSystem(), f.scheduler
 	f.options.Cache = checksum.NewCache(1 << (14 + 4*f.world.Random.IntN(4)))
 }
 
@@ -400,6 +400,54 @@ func fillIrregularly(t *task.Task, s *State, blocks rangeset.Range) {
 	}
 }
 
+// fillSums gives each of blocks a sum of its own.
+func fillSums(t *task.Task, s *State, blocks rangeset.Range) {
+	for index := blocks.First; index < blocks.End(); index++ {
+		s.Table.Set(index, []checksum.Sum{checksum.Sum(index + 2)})
+		if s.Table.IsCongested() {
+			t.Await(s.Table.OnCongestionCleared)
+		}
+	}
+}
+
+func TestScatteredSumsOfSparseVolumeTakeLittleSpaceAndSurviveFullDisk(t *testing.T) {
+	const blockCount, writeCount = 4 << 40 / block.Size, 100_000
+	f := newFixture(t, 1)
+	f.options.Cache = checksum.NewCache(checksum.DefaultCacheSize)
+	require.NoError(t, f.create(Initial{BlockCount: blockCount, IsSparse: true}))
+	var allocatedBytes int64
+	f.host.Disk.OnApply = func(_ string, op *store.Op) {
+		if op.Kind == store.Allocate {
+			allocatedBytes += op.Length
+		}
+	}
+	var indexes []int64
+	require.NoError(t, f.run(func(t *task.Task) error {
+		for range writeCount {
+			indexes = append(indexes, f.world.Random.Int64N(blockCount))
+			fillSums(t, f.state, rangeset.Range{First: indexes[len(indexes)-1], Count: 1})
+		}
+		return f.state.Store(t)
+	}))
+	require.Positive(t, allocatedBytes)
+	require.Less(t, allocatedBytes, int64(writeCount*block.Size/8))
+
+	f.host.Disk.Faults.IsFull = true
+	require.NoError(t, f.reopen())
+	for _, index := range indexes {
+		f.state.Table.Set(index, []checksum.Sum{1})
+		f.state.Dirty.Add(rangeset.Range{First: index, Count: 1})
+		f.state.Bad.Add(rangeset.Range{First: index, Count: 1})
+		for backup := range f.state.Changed {
+			f.state.Changed[backup].Add(rangeset.Range{First: index * block.Size / ExtentSize, Count: 1})
+		}
+	}
+	require.False(t, f.state.Table.IsCongested())
+	for range 3 {
+		require.NoError(t, f.run(f.state.Rewrite))
+	}
+}
+
 func TestStoreNeedsNoFreeSpace(t *testing.T) {
 	const blockCount = 40 * checksum.SegmentBlockCount
 	for _, isSparse := range []bool{false, true} {
@@ -408,11 +456,12 @@ func TestStoreNeedsNoFreeSpace(t *testing.T) {
 		require.NoError(t, f.create(Initial{BlockCount: blockCount / 2, IsSparse: isSparse}))
 		require.NoError(t, f.run(func(t *task.Task) error { return f.state.Grow(t, blockCount) }))
 		written := rangeset.Range{First: checksum.SegmentBlockCount, Count: blockCount - checksum.SegmentBlockCount}
-		require.Equal(t, !isSparse, f.state.IsAllocated(written))
-		require.NoError(t, f.run(func(t *task.Task) error { return f.state.Allocate(t, written) }))
+		if isSparse { // A guest can overwrite only what it has written before.
+			require.NoError(t, f.run(func(t *task.Task) error { fillSums(t, f.state, written); return nil }))
+			f.world.RunFor(time.Second)
+		}
 		f.storePosition(1)
 		require.NoError(t, f.reopen())
-		require.True(t, f.state.IsAllocated(written))
 		require.EqualValues(t, blockCount, f.state.GetBlockCount())
 
 		f.host.Disk.Faults.IsFull = true
