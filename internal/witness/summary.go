@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -13,7 +14,8 @@ import (
 // StatusInterval is how often a node should call Client.PublishStatus.
 const StatusInterval = membership.ReportInterval
 
-const maxProblemLength = 200
+// maxTextBytes bounds a summary's problems, and separately its warnings. Each read of a pair's record includes both summaries.
+const maxTextBytes = 4 << 10
 
 // Summary is the part of a node's status that it publishes at the witness.
 type Summary struct {
@@ -35,8 +37,10 @@ type Summary struct {
 	HasVMProblem  bool `json:"has_vm_problem,omitzero"`
 	// IsChecking reports an unchecked image or a deferred comparison, so the pair should keep both nodes.
 	IsChecking bool `json:"is_checking,omitzero"`
-	// Problem is the beginning of the first of the status's problems.
-	Problem string `json:"problem,omitzero"`
+	// Problems and Warnings are those of the status. Problem is the first one, and all that a node of 0.4.0 publishes.
+	Problem  string   `json:"problem,omitzero"`
+	Problems []string `json:"problems,omitzero"`
+	Warnings []string `json:"warnings,omitzero"`
 	// CertificateWarning describes the certificate that expires first, if that is soon.
 	CertificateWarning string `json:"certificate_warning,omitzero"`
 }
@@ -58,13 +62,15 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		DirtyBytes:            status.DirtyBytes,
 		UnrepairedDivergences: status.UnrepairedDivergences,
 		VerifyOverdue:         len(status.Volumes) > 0 && !oldest.IsZero() && now.Sub(oldest).Seconds() > status.Verify.PeriodSeconds,
+		Problems:              limitTexts(status.Problems),
+		Warnings:              limitTexts(status.Warnings),
 	}
-	if len(status.Problems) > 0 {
-		summary.Problem = truncateProblem(status.Problems[0])
+	if len(summary.Problems) > 0 {
+		summary.Problem = summary.Problems[0]
 	}
 	if len(status.Certificates) > 0 {
 		first := slices.MinFunc(status.Certificates, func(a, b admin.Certificate) int { return a.ExpiresAt.Compare(b.ExpiresAt) })
-		summary.CertificateWarning = truncateProblem(first.DescribeExpiry(now))
+		summary.CertificateWarning = first.DescribeExpiry(now)
 	}
 	return summary
 }
@@ -81,6 +87,15 @@ func decodeServingReport(encoded []byte) int64 {
 	return stored.Value.Time.UnixMilli()
 }
 
-func truncateProblem(problem string) string {
-	return strings.ToValidUTF8(problem[:min(len(problem), maxProblemLength)], "")
+// limitTexts replaces what exceeds maxTextBytes by a note.
+func limitTexts(texts []string) (limited []string) {
+	remainingBytes := maxTextBytes
+	for index, text := range texts {
+		if len(text) > remainingBytes {
+			const format = "%s... (`twindisk status` on that node has the rest of this text, and %d more)"
+			return append(limited, fmt.Sprintf(format, strings.ToValidUTF8(text[:remainingBytes], ""), len(texts)-index-1))
+		}
+		limited, remainingBytes = append(limited, text), remainingBytes-len(text)
+	}
+	return limited
 }

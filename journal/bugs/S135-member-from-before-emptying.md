@@ -15,3 +15,5 @@ That member would wait forever, so it exits with the steps of its replacement on
 **Test.** `TestMemberFromBeforeEmptyingIsRefused` in `internal/witness/server`.
 
 **Rejected.** A proposal that is only in memory: a member that restarts during the first start could give the two others different tokens.
+
+**In 0.5.0** that remainder is an upgrade step: empty such a witness once more, or erase the earlier disks. etcd cannot change the ID of existing data, and in a rolling upgrade every member's disk looks like such an earlier one. It loses no data.

@@ -15,9 +15,10 @@ The new process cannot tell a swap that was refused from one that is delayed in 
 
 **Rejected on paper.** Mirroring beside the pending swap, with durable writes and reads of the witness as a lease. It changes who may write, for a case that needs the operator anyway.
 
-**Next step.** The two histories need not stay equal: a full etcd refuses puts, but accepts deletions. If each swap were conditional on the creation of a further key, the new process could delete that key,
-read the unchanged record, and withdraw the swap. That changes every swap, the stored state, the simulator's witness and the model, and was not built.
+**Not built.** A full etcd refuses puts, but accepts deletions. If each swap were conditional on the creation of a further key, the new process could delete that key,
+read the unchanged record, and withdraw the swap. That changes every swap, the stored state, the simulator's witness and the model, and no pair could fail over until an operator came.
 
-**Test.** `TestFullWitnessLeavesNoExclusionPending` in `internal/membership`. The membership model has no full witness, and the change only delays a swap, so it is unchanged.
+**Closed in 0.5.0.** The witness reclaims its space by itself. Each member compacts and shrinks its database when it sees the alarm, and clears the alarm 15 s later, so that all have shrunk by then.
+The pair in this history then serves after about 16 s; the script showed no violation in 5 of 5 runs. A witness whose *current* values fill its quota would stay full, but the pairs' quotas exclude that.
 
-**Expected failure.** `S77-crash-during-exclusion-beside-full-witness.py` holds the exclusion back on the network, kills the primary, and fills the witness. No node serves within 30 s, whereas one does beside a witness with space.
+**Tests.** `TestFullWitnessLeavesNoExclusionPending` in `membership`, and `TestFullWitnessShrinksItselfAndAcceptsSwaps` in `witness/server`.

@@ -42,14 +42,19 @@ func TestFullWitnessIsReportedAndCleared(t *testing.T) {
 	maintenance := pb.NewMaintenanceClient(connection)
 	member, err := maintenance.Status(t.Context(), &pb.StatusRequest{})
 	require.NoError(t, err)
-	_, err = maintenance.Alarm(t.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: member.Header.MemberId, Alarm: pb.AlarmType_NOSPACE})
-	require.NoError(t, err)
+	// The witness clears the alarm by itself after a delay.
+	raiseAlarm := func() {
+		_, err = maintenance.Alarm(t.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: member.Header.MemberId, Alarm: pb.AlarmType_NOSPACE})
+		require.NoError(t, err)
+	}
 
 	p.WaitUntil("node a names the full witness", func() bool {
+		raiseAlarm()
 		status := p.GetStatus(pairtest.A)
 		return !status.WouldTakeOver && strings.Contains(strings.Join(status.Problems, "\n"), "fleet reclaim-space")
 	})
 	p.WaitUntil("the fleet's status names it", func() bool {
+		raiseAlarm()
 		output, exitCode := runFleetCommand(p, "status")
 		return exitCode == 1 && strings.Contains(output, witness.FullWitnessProblem)
 	})

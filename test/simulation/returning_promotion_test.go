@@ -8,7 +8,7 @@ import (
 	"twindisk/internal/base/block"
 )
 
-// An emptied witness lets the later promotion have the lower term. The earlier one's disk may then stop the pair.
+// An emptied witness lets the later promotion have the lower term. The earlier one's disk must not stop the pair.
 func TestDiskOfEarlierPromotionNeverServesAfterReadmissionOfItsSuccessor(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		const repetitionCount = 4
@@ -45,9 +45,8 @@ func TestDiskOfEarlierPromotionNeverServesAfterReadmissionOfItsSuccessor(t *test
 		isServing := func() bool { return c.getStatus(c.secondary).Serving }
 		require(!c.RunUntil(30*time.Second, isServing), "the disk of the earlier promotion serves")
 		require(bytes.Equal(disk.GetCurrentBlock(path, 0), expected), "the later write is lost without a command")
+		require(c.getStatus(c.primary).Serving, "the disk of the earlier promotion has stopped the primary")
 
-		c.forcePromotion(c.primary)
-		c.RunFor(10 * time.Second)
 		c.discardLocalWrites(c.secondary)
 		c.awaitInSync()
 		require(bytes.Equal(disk.GetCurrentBlock(path, 0), expected), "the rejoin has replaced the later write")

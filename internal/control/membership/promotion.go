@@ -144,9 +144,18 @@ func (m *Machine) adoptConfirmedRival(now time.Duration) {
 	}
 }
 
+// mayBeEarlierPromotion reports that the promotion in hello may precede the one from which this node's record descends,
+// whatever their terms. Only the witness can tell, and the peer would serve if that had confirmed it.
+func (m *Machine) mayBeEarlierPromotion(hello *Hello) bool {
+	own, other := &m.state.Record, &hello.State.Record
+	isLater := other.Term > own.Term && other.ForcedTerm != own.ForcedTerm
+	return own.ForcedTerm != 0 && isLater && other.promotes(hello.Node) && !hello.IsServing &&
+		!faultpoint.IsActive("adopt-earlier-promotion")
+}
+
 // checkRivalPromotion refuses the connection of two promoted nodes. If both serve, they use two witnesses, and stop.
 func (m *Machine) checkRivalPromotion(sent, peer *Hello) error {
-	if !m.isRivalPromotion(peer.State.Record) {
+	if !m.isRivalPromotion(peer.State.Record) && !m.mayBeEarlierPromotion(peer) {
 		return nil
 	}
 	if sent.IsServing && peer.IsServing {

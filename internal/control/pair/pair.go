@@ -291,8 +291,9 @@ func (p *Pair) step() {
 		s.Close(errMembershipChanged)
 	}
 	p.storeSuperblock()
-	if s := p.session; s != nil {
-		s.AnnounceRecord(p.stored.Membership.Record)
+	// A stored record with a higher term than the current one is a promotion that the witness has overruled.
+	if s, stored := p.session, p.stored.Membership.Record; s != nil && stored.Term <= p.machine.GetState().Record.Term {
+		s.AnnounceRecord(stored)
 	}
 	p.updateExports()
 	p.imageChecker.StartSteps()

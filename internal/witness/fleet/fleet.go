@@ -48,6 +48,8 @@ type Pair struct {
 	// PrimaryAddress is the primary's host name or IP address, or empty if no node has reported it.
 	PrimaryAddress string   `json:"primary_address"`
 	Problems       []string `json:"problems"`
+	// Warnings holds those of the nodes, which do not change Health.
+	Warnings []string `json:"warnings"`
 	// Nodes holds the last summaries of a and b, or nil.
 	Nodes [2]*witness.Summary `json:"nodes"`
 }
@@ -82,7 +84,10 @@ func compareHealth(left, right Health) int {
 }
 
 func assessPair(entry witness.PairEntry, now time.Time) Pair {
-	pair := Pair{Name: entry.Pair, Health: Healthy, Term: entry.Record.Term, Nodes: entry.Summaries, Problems: []string{}}
+	pair := Pair{
+		Name: entry.Pair, Health: Healthy, Term: entry.Record.Term, Nodes: entry.Summaries,
+		Problems: []string{}, Warnings: []string{},
+	}
 	if entry.Err != nil {
 		pair.addProblem(Warning, entry.Err.Error())
 	}
@@ -117,8 +122,10 @@ func assessPair(entry witness.PairEntry, now time.Time) Pair {
 	case entry.Record.Degraded:
 		pair.addProblem(Degraded, fmt.Sprintf("node %s is excluded", entry.Record.Primary.Peer()))
 	}
-	for _, summary := range current {
-		pair.assessSummary(summary)
+	for node, summary := range entry.Summaries {
+		if slices.Contains(current, summary) {
+			pair.assessSummary(block.NodeID(node), summary)
+		}
 	}
 	return pair
 }
@@ -137,7 +144,8 @@ func findHost(summaries [2]*witness.Summary, node block.NodeID) string {
 	return ""
 }
 
-func (p *Pair) assessSummary(summary *witness.Summary) {
+func (p *Pair) assessSummary(node block.NodeID, summary *witness.Summary) {
+	nameNode := func(text string) string { return fmt.Sprintf("node %s: %s", node, text) }
 	if summary.UnrepairedDivergences > 0 {
 		p.addProblem(Diverged, fmt.Sprintf("unrepaired divergences: %d", summary.UnrepairedDivergences))
 	}
@@ -148,14 +156,24 @@ func (p *Pair) assessSummary(summary *witness.Summary) {
 		p.addProblem(Warning, "verify is overdue")
 	}
 	if summary.CertificateWarning != "" {
-		p.addProblem(Warning, summary.CertificateWarning)
+		p.addProblem(Warning, nameNode(summary.CertificateWarning))
 	}
+	health := Warning
 	if summary.HasVMProblem {
-		p.addProblem(VMFault, summary.Problem)
-	} else if summary.Problem != "" {
-		p.addProblem(Warning, summary.Problem)
-	} else if !summary.CanFailOver && p.Health == Healthy {
+		health = VMFault
+	}
+	for _, problem := range append([]string{summary.Problem}, summary.Problems...) {
+		if problem != "" {
+			p.addProblem(health, nameNode(problem))
+		}
+	}
+	if !summary.CanFailOver && p.Health == Healthy {
 		p.addProblem(Warning, "cannot fail over")
+	}
+	for _, warning := range summary.Warnings {
+		if warning != summary.CertificateWarning {
+			p.Warnings = append(p.Warnings, nameNode(warning))
+		}
 	}
 }
 
@@ -173,8 +191,12 @@ func (r Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PAIR\tHEALTH\tPRIMARY\tADDRESS\tTERM\tPROBLEMS")
 	for _, pair := range r.Pairs {
+		findings := slices.Clone(pair.Problems)
+		for _, warning := range pair.Warnings {
+			findings = append(findings, "warning on "+warning)
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", pair.Name, pair.Health, formatNode(pair.Primary), escapeCell(pair.PrimaryAddress), pair.Term,
-			escapeCell(strings.Join(pair.Problems, "; ")))
+			escapeCell(strings.Join(findings, "; ")))
 	}
 	fmt.Fprintf(table, "\n%d of %d pairs are healthy.\n", len(r.Pairs)-r.UnhealthyCount, len(r.Pairs))
 	return table.Flush()

@@ -76,3 +76,14 @@ func TestFindVolumesPrefersThePrimarysList(t *testing.T) {
 	_, err = FindVolumes(entries, []string{"web["}, time.Now())
 	require.ErrorContains(t, err, `invalid pattern "web["`)
 }
+
+func TestReportHasEachNodesProblemsAndWarnings(t *testing.T) {
+	now := time.Now()
+	a := &witness.Summary{Time: now, Serving: true, Problem: "this node's disk is full", Problems: []string{"this node's disk is full", "second"}}
+	b := &witness.Summary{Time: now, Warnings: []string{"low space"}}
+	report := BuildReport([]witness.PairEntry{{Pair: "rack7", Record: membership.Record{Term: 1}, Summaries: [2]*witness.Summary{a, b}}}, now)
+	require.Equal(t, []string{"node a: this node's disk is full", "node a: second"}, report.Pairs[0].Problems)
+	var table strings.Builder
+	require.NoError(t, report.WriteTable(&table))
+	require.Contains(t, table.String(), "node a: second; warning on node b: low space")
+}

@@ -153,6 +153,7 @@ func runMember(ctx context.Context, settings *setup.Server, etcd *embed.Etcd, re
 			_, _ = requestGate.lists.sync(ctx, nil) // Without a quorum, no pair is served.
 		}
 	}()
+	go reclaimSpace(ctx, etcd.Server, client)
 	for isOpen := false; ; isOpen = true {
 		if err := maintainIncarnation(ctx); err != nil {
 			slog.Debug("the incarnation ID could not be checked or replaced", "error", err)

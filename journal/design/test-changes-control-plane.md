@@ -1,0 +1,7 @@
+# Tests changed with the control plane
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestDiskOfEarlierPromotionNeverServesAfterReadmissionOfItsSuccessor` | Requires that the primary keeps serving, and no longer promotes it again | S203 is fixed. The checks of the data are unchanged |
+| `TestFullWitnessIsReportedAndCleared` | Raises the alarm again while it waits for the reports | The witness now clears it after 15 s |
+| The script of S77 | Replaced by `TestFullWitnessShrinksItselfAndAcceptsSwaps` | The pair waited only for a write at the witness |
