@@ -318,7 +318,7 @@ func (p *Pair) Stop(t *task.Task) error {
 		p.machine.RevokeUpToDate()
 	}
 	p.checkImageLinks(t)
-	if wasUpToDate {
+	if wasUpToDate || faultpoint.IsActive("stop-overtakes-witness-checkpoint") {
 		p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1)
 	}
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
 )
@@ -73,6 +74,9 @@ func (p *Pair) syncForExclusion(t *task.Task) {
 }
 
 func (p *Pair) syncForFailover(t *task.Task) error {
+	if faultpoint.IsActive("skip-sync-before-exclusion") {
+		return nil
+	}
 	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Disconnect(t) })
 }
 
