@@ -30,6 +30,8 @@ type Options struct {
 	// PowerLoss makes most kills of a node lose unsynced data, and permits the disk faults.
 	// Executable must be built with the tag powerloss.
 	PowerLoss bool
+	// SavedVMPercent is the share of the faults across which a QEMU is saved and restored.
+	SavedVMPercent int
 	// secondaryDiskFault is set on the secondary before each fault, to test the checkers.
 	secondaryDiskFault powerloss.Fault
 	// Directory receives a subdirectory for each pair, which remains only after a violation.
@@ -64,6 +66,8 @@ type Result struct {
 	Failures []Failure
 	// LostBytes counts the unsynced bytes that power losses destroyed.
 	LostBytes int64
+	// AdmittedSaveCount and RefusedSaveCount count the restores of saved VMs.
+	AdmittedSaveCount, RefusedSaveCount int
 }
 
 type campaign struct {
@@ -155,6 +159,8 @@ func (c *campaign) runPair(ctx context.Context, schedule []scheduledFault) []sch
 		c.mutex.Lock()
 		c.result.Counts.Add(p.load.getCounts())
 		c.result.LostBytes += p.lostBytes
+		c.result.AdmittedSaveCount += p.saves.admittedCount
+		c.result.RefusedSaveCount += p.saves.refusedCount
 		c.mutex.Unlock()
 	}
 	if err == nil || isInterrupted && !errors.As(err, new(history.Violation)) {
@@ -191,4 +197,5 @@ func (r Result) Print(output io.Writer) {
 	}
 	table.Flush()
 	fmt.Fprintf(output, "%d faults passed, %d violations, %d unsynced bytes lost; %+v\n", faultCount, len(r.Failures), r.LostBytes, r.Counts)
+	fmt.Fprintf(output, "%d saved VMs restored, %d refused\n", r.AdmittedSaveCount, r.RefusedSaveCount)
 }

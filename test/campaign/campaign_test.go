@@ -41,7 +41,7 @@ func createDirectory(t *testing.T) string {
 func TestEveryFaultKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	result, err := Run(t.Context(), Options{
-		LoadOptions: testLoad, Executable: pairtest.GetExecutable(), PowerLoss: true,
+		LoadOptions: testLoad, Executable: pairtest.GetExecutable(), PowerLoss: true, SavedVMPercent: 50,
 		Directory: createDirectory(t), PairCount: min(8, runtime.NumCPU()), FaultCount: len(faults), MaxFailures: 1,
 	})
 	require.NoError(t, err)
@@ -53,6 +53,8 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 	require.Positive(t, result.Counts.Reads)
 	require.Positive(t, result.Counts.FencedRequests)
 	require.Positive(t, result.LostBytes)
+	require.Positive(t, result.AdmittedSaveCount)
+	require.Positive(t, result.RefusedSaveCount)
 }
 
 func TestCampaignFindsADiskThatLosesWrites(t *testing.T) {

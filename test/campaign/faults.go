@@ -68,8 +68,11 @@ var nodeFaults = map[string]func(p *pair, faultyNode *node){
 		}
 		p.startNodes(faultyNode)
 	},
-	"old-disk":               restoreOldDisk,
-	"old-image":              restoreOldImages,
+	"old-disk":          func(p *pair, faultyNode *node) { restoreOldDisk(p, faultyNode, p.restorePaths) },
+	"old-disk-in-place": func(p *pair, faultyNode *node) { restoreOldDisk(p, faultyNode, p.overwritePaths) },
+	"old-image":         func(p *pair, faultyNode *node) { restoreOldImages(p, faultyNode, p.load.resume) },
+	// No request meets an old block, so only the check after the start can find them.
+	"old-image-idle":         func(p *pair, faultyNode *node) { restoreOldImages(p, faultyNode, func() {}) },
 	"second-fault-on-rejoin": injectSecondFault,
 	"kill-and-old-image": func(p *pair, faultyNode *node) {
 		killAndRestoreImages(p, faultyNode, func() {
@@ -101,6 +104,12 @@ var pairFaults = map[string]func(p *pair){
 		p.waitForWrites()
 		p.sleepBetween(0, 3500)
 		p.restoreNetwork()
+	},
+	"lose-packets": func(p *pair) {
+		p.setLossRate([]float64{0.001, 0.01, 0.05}[p.random.IntN(3)])
+		p.sleepBetween(500, 2500)
+		p.waitForWrites()
+		p.setLossRate(0)
 	},
 	"reset-link": func(p *pair) {
 		for range 1 + p.random.IntN(4) {
@@ -190,6 +199,7 @@ var pairFaults = map[string]func(p *pair){
 	},
 	"promote-survivor":            func(p *pair) { promoteSurvivor(p, p.drawNode()) },
 	"promote-wrong-node-first":    func(p *pair) { promoteWrongNodeFirst(p, p.drawNode()) },
+	"promote-stale-node":          func(p *pair) { promoteStaleNode(p, p.drawNode()) },
 	"promote-equal-copy":          promoteEqualCopy,
 	"promote-beside-serving-peer": promoteBesideServingPeer,
 	"isolate-long-timeout":        isolateWithLongTimeout,
@@ -251,14 +261,21 @@ func (p *pair) runFault(kind string) time.Duration {
 		return 0
 	}
 	p.logger.Info("=== " + kind)
-	p.startBurstSometimes()
-	if fault := p.options.secondaryDiskFault; fault.Kind != "" {
-		p.setDiskFault(p.secondary, fault)
+	inject := func() {
+		p.startBurstSometimes()
+		if fault := p.options.secondaryDiskFault; fault.Kind != "" {
+			p.setDiskFault(p.secondary, fault)
+			p.waitForWrites()
+		}
+		faults[kind](p)
+		p.waitUntilInSync()
 		p.waitForWrites()
 	}
-	faults[kind](p)
-	p.waitUntilInSync()
-	p.waitForWrites()
+	if percent := p.options.SavedVMPercent; percent > 0 && p.saves.random.IntN(100) < percent {
+		p.runBesideSavedVM(inject)
+	} else {
+		inject()
+	}
 	return p.checkPromises()
 }
 

@@ -12,8 +12,8 @@ import (
 	"twindisk/test/history"
 )
 
-// This file holds the faults with a forced promotion. In each, the node that serves in the end has every
-// acknowledged write, so the history of the guests excuses nothing.
+// This file holds the faults with a forced promotion. Except in promoteStaleNode, the node that serves in the end has
+// every acknowledged write, so the history of the guests excuses nothing.
 
 // promoteSurvivor lets survivor serve alone, and stops it while the witness loses its data.
 func promoteSurvivor(p *pair, survivor *node) {
@@ -41,6 +41,25 @@ func promoteWrongNodeFirst(p *pair, stale *node) {
 	p.load.resume()
 	serveAlone(p)
 	p.rejoin(stale)
+}
+
+// promoteStaleNode promotes a node that lacks acknowledged writes. The pair must then serve exactly the content that
+// this node had at its stop, and nothing of its peer's later writes.
+func promoteStaleNode(p *pair, stale *node) {
+	p.crashNodes(syscall.SIGTERM, stale)
+	images := p.readImages(stale)
+	serveAlone(p)
+	p.runStep("drain the guests", p.load.pause)
+	p.stopNodes(p.drawStopSignal(), stale.peer)
+	for _, volume := range p.load.volumes {
+		volume.checker.RollBack(images[volume.name])
+	}
+	p.startNodes(stale)
+	p.forcePromotion(stale)
+	p.runStep("read the working set from "+stale.name, p.load.readWorkingSets)
+	p.load.resume()
+	serveAlone(p)
+	p.rejoin(stale.peer)
 }
 
 // promoteEqualCopy promotes one node of a pair that has stopped in sync. An equal peer must return without a command.
@@ -101,6 +120,7 @@ func (p *pair) emptyWitness() {
 // forcePromotion repeats the command while the node or the witness is starting.
 func (p *pair) forcePromotion(server *node) {
 	p.waitUntil(server.name+" is promoted by force", server.admin.ForcePromote)
+	p.saves.promotionCount++
 }
 
 // rejoin starts diverged, requires that it lists exactly the blocks in which the images differ, and discards those.

@@ -20,11 +20,11 @@ func backUpAndRejoin(p *pair, faultyNode *node, paths []string) {
 	p.sleepBetween(0, []int{100, 3000}[p.random.IntN(2)])
 }
 
-func restoreOldDisk(p *pair, faultyNode *node) {
+func restoreOldDisk(p *pair, faultyNode *node, restore func(paths ...string)) {
 	backUpAndRejoin(p, faultyNode, p.listDiskDirectories(faultyNode))
 	p.startBurstSometimes()
 	p.crashNodes(p.drawStopSignal(), faultyNode)
-	p.restoreNodePaths(faultyNode, p.listDiskDirectories(faultyNode))
+	p.restoreNodePaths(faultyNode, p.listDiskDirectories(faultyNode), restore)
 	if p.drawBool() {
 		serveAlone(p)
 	}
@@ -34,7 +34,7 @@ func restoreOldDisk(p *pair, faultyNode *node) {
 
 // restoreOldImages restores the named images of a node that was stopped cleanly while idle. Its
 // metadata stays intact and has no dirty block, so the check of the image must expose the restore.
-func restoreOldImages(p *pair, faultyNode *node) {
+func restoreOldImages(p *pair, faultyNode *node, afterStart func()) {
 	backUpAndRejoin(p, faultyNode, p.listNamedImages(faultyNode))
 	p.runStep("drain the guests", p.load.pause)
 	// After two checkpoints, neither node remembers a write as unfinished.
@@ -42,9 +42,9 @@ func restoreOldImages(p *pair, faultyNode *node) {
 	term := p.waitUntilInSync()
 	p.longestStall.Store(0)
 	p.crashNodes(syscall.SIGTERM, faultyNode)
-	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode))
+	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode), p.restorePaths)
 	p.startNodes(faultyNode)
-	p.load.resume()
+	afterStart()
 	checkRestoredImages(p, faultyNode, term)
 }
 
@@ -55,7 +55,7 @@ func killAndRestoreImages(p *pair, faultyNode *node, whileStopped func()) {
 	term := p.waitUntilInSync()
 	p.longestStall.Store(0)
 	p.crashNodes(syscall.SIGKILL, faultyNode)
-	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode))
+	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode), p.restorePaths)
 	whileStopped()
 	p.startNodes(faultyNode)
 	checkRestoredImages(p, faultyNode, term)

@@ -73,6 +73,13 @@ func (p *pair) cutFrom(senders ...*node) {
 
 func (p *pair) cutLink() { p.cutFrom(p.nodes[:]...) }
 
+func (p *pair) setLossRate(rate float64) {
+	p.logger.Info("set the loss rate of the link", "rate", rate)
+	for _, server := range p.nodes {
+		server.peerProxy.SetLossRate(rate)
+	}
+}
+
 // disturbConnection calls disturb with one connection between the nodes. Most of them are lanes.
 func (p *pair) disturbConnection(disturb func(*connection)) {
 	var candidates []*connection

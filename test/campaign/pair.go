@@ -65,6 +65,7 @@ type pair struct {
 	longestStall atomic.Int64
 	seenReports  map[string]bool
 	lostBytes    int64
+	saves        saveHistory
 	// hasLostPower and haveBothLostPower describe the latest stop of nodes.
 	hasLostPower, haveBothLostPower bool
 	// imagesBeforePowerLoss holds the images of the first node of that stop, by volume name.
@@ -80,7 +81,7 @@ type pair struct {
 func startPair(ctx context.Context, options Options, directory string) *pair {
 	p := &pair{options: options, directory: directory, seenReports: map[string]bool{}, logger: slog.New(slog.DiscardHandler)}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
-	p.random = rand.New(rand.NewPCG(options.Seed, 0))
+	p.random, p.saves.random = rand.New(rand.NewPCG(options.Seed, 0)), rand.New(rand.NewPCG(options.Seed, 1))
 	if !p.check(p.createCluster()) {
 		return p
 	}
@@ -114,6 +115,9 @@ func (p *pair) createVolumes() {
 		p.runStep("create "+spec.Name, func(ctx context.Context) error {
 			return p.primary.admin.CreateVolume(ctx, spec, func(admin.Progress) {})
 		})
+	}
+	if p.options.SavedVMPercent > 0 {
+		p.createSavedVolume()
 	}
 	p.waitUntilInSync()
 }

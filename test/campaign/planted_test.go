@@ -30,6 +30,10 @@ var plantedFaults = []plantedFault{
 	{"promote-stale-node", []string{"start-stale-node"}, "lost-(durable-)?write on"},
 	{"sole-write-not-dirty", []string{"cut-link-long"}, "(different-copies|lost-(durable-)?write) on"},
 	{"read-without-lease", []string{"isolate-long-timeout"}, `lost-(durable-)?write on \S+ \S+ read `},
+	// Verify usually repairs the old blocks before the images are read, but after the pair has claimed to have checked them.
+	{"skip-image-check", []string{"old-image-idle-secondary"}, "(different-copies|lost-(durable-)?write|false-divergence) on"},
+	{"write-keeps-save-id", []string{"kill-late-primary"}, "stale-save"},
+	{"promotion-keeps-attachment", []string{"promote-equal-copy"}, "stale-save"},
 	// The checksums usually expose the missing writes first, in reports that no injected damage explains.
 	{"ignored-write-error", []string{"failing-writes-secondary"}, "(different-copies|lost-(durable-)?write|false-divergence) on"},
 	{"trust-restored-witness", []string{"old-witness-and-stale-node"}, "lost-(durable-)?write on"},
@@ -48,7 +52,7 @@ func TestCampaignFindsPlantedFaults(t *testing.T) {
 			defer cancel()
 			var detection string
 			result, err := Run(ctx, Options{
-				LoadOptions: testLoad, Executable: program.ActivateFaultPoint(t, executable, fault.name), PowerLoss: true,
+				LoadOptions: testLoad, Executable: program.ActivateFaultPoint(t, executable, fault.name), PowerLoss: true, SavedVMPercent: 100,
 				Directory: createDirectory(t), PairCount: 3, FaultCount: maxFaultCount, Kinds: fault.kinds, MaxFailures: maxFaultCount,
 				OnFailure: func(failure Failure) {
 					if detection == "" {

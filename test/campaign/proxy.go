@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -12,6 +13,9 @@ import (
 // keepAlive ends a TCP connection to a machine that restarted within a second, and one to
 // a machine that stays unreachable within a minute.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 60}
+
+// retransmissionDelays are those of a fast retransmission, a tail loss probe and a timeout.
+var retransmissionDelays = []time.Duration{time.Millisecond, 10 * time.Millisecond, 200 * time.Millisecond}
 
 // Address is the address of a "tcp" or "unix" stream socket.
 type Address struct{ Network, Address string }
@@ -47,6 +51,7 @@ type Proxy struct {
 	sockets     map[net.Conn]bool
 	connections []*connection
 	onReply     func()
+	lossRate    float64
 }
 
 // StartProxy listens on address. See GetAddress for a port of 0.
@@ -109,6 +114,23 @@ func (p *Proxy) SetBlocked(direction Direction, isBlocked bool) {
 	defer p.mutex.Unlock()
 	p.isBlocked[direction] = isBlocked
 	p.changed.Broadcast()
+}
+
+// SetLossRate makes that share of the segments look lost: each holds up its direction of its connection until TCP
+// would have sent it again.
+func (p *Proxy) SetLossRate(rate float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lossRate = rate
+}
+
+func (p *Proxy) drawRetransmissionDelay() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if rand.Float64() >= p.lossRate {
+		return 0
+	}
+	return retransmissionDelays[rand.N(len(retransmissionDelays))]
 }
 
 // setReplyHook makes the proxy call onReply before it passes on any bytes from the target.
@@ -224,6 +246,7 @@ func (p *Proxy) copyBytes(c *connection, destination, source net.Conn, direction
 	buffer := make([]byte, 128<<10)
 	for {
 		length, readErr := source.Read(buffer)
+		time.Sleep(p.drawRetransmissionDelay())
 		if !p.waitUntilUnblocked(c, destination, direction) {
 			return
 		}

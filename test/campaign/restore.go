@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"twindisk/internal/daemon/config"
@@ -78,15 +80,33 @@ func (p *pair) restorePaths(paths ...string) {
 				return errors.Join(os.RemoveAll(path), os.Rename(backupPath, path))
 			}
 			// An image keeps its inode, as a restored device keeps its identity. A node would refuse another file.
-			return errors.Join(exec.CommandContext(ctx, "cp", "-aT", "--", backupPath, path).Run(), os.RemoveAll(backupPath))
+			return restoreInPlace(ctx, backupPath, path)
 		})
 	}
 }
 
+// restoreInPlace keeps the inodes below path, as a restore of the block device does, and removes backupPath.
+func restoreInPlace(ctx context.Context, backupPath, path string) error {
+	err := filepath.WalkDir(path, func(current string, _ fs.DirEntry, err error) error {
+		if _, statErr := os.Lstat(backupPath + strings.TrimPrefix(current, path)); errors.Is(statErr, fs.ErrNotExist) {
+			return os.RemoveAll(current)
+		}
+		return err
+	})
+	return errors.Join(err, exec.CommandContext(ctx, "cp", "-aT", "--", backupPath, path).Run(), os.RemoveAll(backupPath))
+}
+
+// overwritePaths is restorePaths without new inodes, which would expose the restore by themselves.
+func (p *pair) overwritePaths(paths ...string) {
+	for _, path := range paths {
+		p.runStep("restore "+path+" in place", func(ctx context.Context) error { return restoreInPlace(ctx, p.getBackupPath(path), path) })
+	}
+}
+
 // restoreNodePaths restores paths of the stopped server, and records the blocks of its images that this changes.
-func (p *pair) restoreNodePaths(server *node, paths []string) {
+func (p *pair) restoreNodePaths(server *node, paths []string, restore func(paths ...string)) {
 	latest := p.readImages(server)
-	p.restorePaths(paths...)
+	restore(paths...)
 	p.expected.Outdated = map[history.Damage]bool{}
 	for volume, restored := range p.readImages(server) {
 		outdated := history.ListDifferentBlocks(latest[volume], restored)

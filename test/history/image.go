@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/tools/guest/client"
 )
 
 // Image holds the decoded blocks of a raw image that are not all zeros, by block index.
@@ -154,6 +157,26 @@ func (c *Checker) CheckImage(node string, image Image, options ImageOptions) {
 				c.addViolation(EpochOrder, "%s", describe())
 			}
 		}
+	}
+}
+
+// RollBack makes image the only permitted content, and fences every open session. It precedes a forced promotion of
+// the node that has image, while no node serves.
+func (c *Checker) RollBack(image Image) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, block := range c.blocks {
+		for position, content := range image[index] {
+			update := &Operation{session: initialWrite.session, submittedAt: content.Write, completedAt: c.clock, acknowledged: true}
+			if update.Op = client.OpWrite; content.Write == 0 {
+				update.Op = client.OpWriteZeroes
+			}
+			block[position].versions = []*version{{update: update}}
+		}
+	}
+	c.unflushed = nil
+	for _, session := range c.sessions {
+		session.fencedAt = cmp.Or(session.fencedAt, c.clock)
 	}
 }
 

@@ -75,6 +75,7 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Executable, "twindisk", "bin/twindisk", "path of the program under test")
 	flags.BoolVar(&options.PowerLoss, "power-loss", false, "make most kills lose unsynced data, and add the disk faults; needs a program built with -tags powerloss")
+	flags.IntVar(&options.SavedVMPercent, "saved-vm-percent", 0, "percentage of faults across which a VM is saved; needs QEMU")
 	flags.StringVar(&options.Directory, "dir", "", "directory for the pairs; a failed pair's files remain there")
 	flags.IntVar(&options.PairCount, "pairs", 4, "number of pairs that run at once")
 	flags.IntVar(&options.FaultCount, "faults", 100, "number of faults over all pairs")
