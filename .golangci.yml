@@ -75,8 +75,6 @@ linters:
             - twindisk/internal/platform
             - twindisk/internal/control/admin
             - twindisk/internal/serve
-            # Exceptions. Remove each with its last import, and add none.
-            - twindisk/internal/storage/checksum
         witness:
           files: ["**/internal/witness/**", "!$test"]
           list-mode: lax

@@ -153,7 +153,6 @@ func TestBadArgumentsChangeNothing(t *testing.T) {
 		{"volume name", []string{"create", "../x", "--size", "1M"}},
 		{"volume name", []string{"create", "", "--size", "1M"}},
 		{"volume name", []string{"create", strings.Repeat("x", 49), "--size", "1M"}},
-		{"reserved", []string{"create", "x.importing", "--size", "1M"}},
 		{"multiple of 4 KiB", []string{"create", "x", "--size", "0"}},
 		{"multiple of 4 KiB", []string{"create", "x", "--size", "4097"}},
 		{"15 TiB", []string{"create", "x", "--size", "16T", "--sparse"}},

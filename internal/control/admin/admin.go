@@ -163,9 +163,6 @@ const (
 	Adopted Provisioning = "adopted"
 )
 
-// ImportMarkerSuffix makes the name of the volume that marked an unfinished import before format 4.
-const ImportMarkerSuffix = ".importing"
-
 // ImportExportSuffix makes the only NBD export name of a volume whose import is unfinished.
 const ImportExportSuffix = ":import"
 

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
@@ -74,9 +73,6 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec, allowsAnyHeade
 	entry.HasDigestSerial = c.file.NeedsDigestSerial(entry)
 	record, _ := c.Owner.GetRecord()
 	entry.CreationIncarnation = record.Incarnation
-	if strings.HasSuffix(spec.Name, admin.ImportMarkerSuffix) {
-		return entry, fmt.Errorf("volume name %q ends in %s, which is reserved for imports", spec.Name, admin.ImportMarkerSuffix)
-	}
 	if spec.Provisioning == admin.Adopted {
 		entry.Size = block.Size // Until the image is measured.
 	}

@@ -8,13 +8,14 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/zeebo/xxh3"
+
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/fifo"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/checksum"
 )
 
 const (
@@ -31,7 +32,7 @@ var zeroBlock [block.Size]byte
 // location describes a stored block. slot is its index in the scratch file.
 type location struct {
 	slot     uint32
-	checksum checksum.Sum
+	checksum uint32
 }
 
 // segment is a part of the scratch file that is still in memory.
@@ -113,7 +114,7 @@ func (s *scratch) storeBlocks(blocks rangeset.Range, data []byte) error {
 			s.segments[slot/segmentBlockCount] = s.allocateSegment()
 		}
 		copy(sliceBlock(s.segments[slot/segmentBlockCount].data, int64(slot%segmentBlockCount)), content)
-		s.locations[uint32(blocks.First+index)] = location{slot, checksum.Compute(content)}
+		s.locations[uint32(blocks.First+index)] = location{slot, uint32(xxh3.Hash(content))}
 		s.stored.Add(rangeset.Range{First: blocks.First + index, Count: 1})
 		if slot%segmentBlockCount == segmentBlockCount-1 {
 			s.writeSegment(slot / segmentBlockCount)
@@ -184,7 +185,7 @@ func (s *scratch) loadBlocks(blocks rangeset.Range, isSelected func(index int64)
 func (s *scratch) readSlots(locations []location, data []byte, onDone func()) {
 	s.submit(&s.reads, &store.Op{Kind: store.Read, Offset: int64(locations[0].slot) * block.Size, Data: data}, func() {
 		for index, expected := range locations {
-			if checksum.Compute(sliceBlock(data, int64(index))) != expected.checksum {
+			if uint32(xxh3.Hash(sliceBlock(data, int64(index)))) != expected.checksum {
 				s.onEvent(fmt.Errorf("the scratch disk returned damaged data at offset %d", int64(expected.slot)*block.Size))
 				return
 			}

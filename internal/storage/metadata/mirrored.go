@@ -23,11 +23,6 @@ func WriteMirrored(files store.FileSystem, path string, content []byte) error {
 	return files.WriteFile(path+MirrorSuffix, content)
 }
 
-// RemoveMirrored removes path and its mirror. It blocks.
-func RemoveMirrored(files store.FileSystem, path string) error {
-	return errors.Join(files.Remove(path), files.Remove(path+MirrorSuffix))
-}
-
 // ReadMirrored reads path and its mirror, and returns the copy that decode accepts with the
 // highest generation. It logs a copy that is missing, unreadable, invalid or stale, and sets
 // needsRewrite: the caller must call WriteMirrored before it relies on value. It blocks.

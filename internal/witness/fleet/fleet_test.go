@@ -62,7 +62,7 @@ func TestPrimaryAddress(t *testing.T) {
 func TestFindVolumesPrefersThePrimarysList(t *testing.T) {
 	record := membership.Record{Term: 1, Primary: block.NodeB}
 	entries := []witness.PairEntry{
-		{Pair: "both", Record: record, Volumes: [2][]witness.ListedVolume{{{Name: "web-deleted"}}, {{Name: "web\n2"}, {Name: "db"}, {Name: "web1.importing"}}}},
+		{Pair: "both", Record: record, Volumes: [2][]witness.ListedVolume{{{Name: "web-deleted"}}, {{Name: "web\n2"}, {Name: "db"}}}},
 		{Pair: "empty", Record: record, Volumes: [2][]witness.ListedVolume{{{Name: "web-deleted"}}, {}}},
 		{Pair: "secondary", Record: record, Volumes: [2][]witness.ListedVolume{{{Name: "web", Size: 1 << 30}}, nil}},
 		{Pair: "unlisted"},

@@ -13,7 +13,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/control/admin"
 	"twindisk/internal/witness"
 )
 
@@ -53,7 +52,7 @@ func FindVolumes(entries []witness.PairEntry, patterns []string, now time.Time) 
 		}
 		for _, volume := range volumes {
 			isMatch := func(pattern string) bool { matches, _ := path.Match(pattern, volume.Name); return matches }
-			if !strings.HasSuffix(volume.Name, admin.ImportMarkerSuffix) && (len(patterns) == 0 || slices.ContainsFunc(patterns, isMatch)) {
+			if len(patterns) == 0 || slices.ContainsFunc(patterns, isMatch) {
 				report.Volumes = append(report.Volumes, Volume{volume.Name, volume.Size, pair.Name, pair.Health, pair.Primary, pair.PrimaryAddress})
 			}
 		}
