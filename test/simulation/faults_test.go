@@ -53,6 +53,7 @@ func (f *injector) noteRecovery() {
 
 func (f *injector) restart(id block.NodeID) {
 	if process := f.Hosts[id].Process(); process != nil && process.IsPaused() {
+		f.oracle.observeHosts()
 		process.Resume()
 	}
 	f.start(id)

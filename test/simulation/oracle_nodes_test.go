@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"path/filepath"
@@ -138,6 +139,9 @@ func (o *oracle) noteInSync() {
 		n := &o.nodes[index]
 		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
 		n.lostFiles = slices.DeleteFunc(n.lostFiles, func(path string) bool { return !n.damagedFiles[path] })
+		if n.hasLostStore && !o.g.isChecked() {
+			o.noteUnrecordedWrites(block.NodeID(index))
+		}
 		n.hasLostStore, n.hasLostImage = false, false
 		if len(n.lostFiles) == 0 {
 			n.rolledBackTo = 0
@@ -151,6 +155,23 @@ func (o *oracle) noteInSync() {
 	for _, b := range o.allBlocks {
 		if !b.mayBeBad {
 			b.closeWrites(func(w *write) bool { return w.isAcknowledged && w.endedAt < since })
+		}
+	}
+}
+
+// noteUnrecordedWrites counts an unanswered write as damage if only the image of id has it, and a restore of its
+// metadata has removed the record. No log names that block, so only the image check can find it.
+func (o *oracle) noteUnrecordedWrites(id block.NodeID) {
+	n := &o.nodes[id]
+	isUnrecorded := func(w *write) bool { return !w.isAcknowledged && w.startedAt < n.powerLostAt }
+	for _, b := range o.allBlocks {
+		own, peer := &b.copies[id], &b.copies[id.Peer()]
+		isUnexplained := own.damage == nil && peer.damage == nil && !bytes.Equal(own.content, peer.content)
+		isRewritten := slices.ContainsFunc(b.writes, func(w *write) bool {
+			return w.startedAt >= n.powerLostAt && (w.isAcknowledged || w.getEndTime() >= o.g.Now())
+		})
+		if n.rolledBackTo > 0 && isUnexplained && !isRewritten && slices.ContainsFunc(b.open, isUnrecorded) {
+			o.addDamage(id, b).isExcused = true
 		}
 	}
 }

@@ -324,18 +324,18 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 
 // finishComparison follows the execution of run.
 func (r *reconciliation) finishComparison(run plannedRun) {
-	// The target lacks the block, so it stays dirty until the source can read it.
-	awaitsSource := run.verdict == reject && run.cause == divergence.ReadError && run.isDamaged[r.getAuthority()]
 	if r.checkLink() != nil || r.caller == nil || !run.isUnsynced {
 		return
 	}
 	if run.verdict != postpone || !run.isOpen {
 		r.volume.comparison.peerOpen.Remove(run.blocks)
 	}
-	switch {
-	case run.verdict != postpone && !awaitsSource:
+	// A rejection gives both nodes the same checksum. The block must not stay dirty, which shows service alone.
+	if run.verdict != postpone {
 		r.volume.markCompared(run.blocks, false)
-	case r.job.IsLastAttempt && run.isOpen || awaitsSource:
+	}
+	awaitsSource := run.verdict == reject && run.cause == divergence.ReadError && run.isDamaged[r.getAuthority()]
+	if awaitsSource || run.verdict == postpone && r.job.IsLastAttempt && run.isOpen {
 		r.deferBlocks(run.blocks)
 	}
 }
