@@ -6,9 +6,10 @@ Of 7,925 fresh seeds 6 fail, and of 4,350 with `-min-storage-faults 3` (marked *
 
 | Seeds | What happens | Cause |
 |---|---|---|
-| 24888, 28063 | Both nodes lose power up to 4 s after a readmission, and the witness is restored or emptied. The pair waits for `confirm-witness` or `promote --force`, because one node "has new or restored metadata" | Suspected: that node's stored dirty set is not empty yet, which counts as writes that its record does not explain. 5200 does the same |
+| 24888, 28063 | Both nodes lose power up to 4 s after a readmission, and the witness is restored or emptied. The pair waits for `confirm-witness` or `promote --force`, because one node "has new or restored metadata" | Fixed. A block that the resync's source could not read stayed dirty beyond the readmission, even after a guest's write, and a start took that for service alone. The rejection gives both nodes the same checksum, so it now cleans the block. 910004024*, 910004506* and 910006917* of 097ac22f are the same. `TestOutageAfterReadmissionWithUnreadableBlockNeedsNoOperator` |
 | 24491, 21327, 40288*, 42858*, 43987*, 44500* | A resync overwrote a damaged or restored copy without keeping or reporting it | [Fixed](../design/dirty-marks-and-reports.md). `TestBlockHistories` has the histories |
-| 24626, 28124 | A sole node whose log writes fail also fails the read of an intact block | The block has an open record, which it cannot close. In 24626 that is from before a takeover, and a later flush has succeeded without closing it |
+| 24626, 28124 | A sole node whose log writes fail also fails the read of an intact block | The block has an open record, which it cannot close. That failure is class 2, and in 28124 the oracle had missed the end of a pause. But in 24626 a flush had succeeded since a takeover without closing the record, so damage would have been served as a tear. Fixed: the first flush after a start or a connection applies table B to all open records, or fails. `TestFlushClosesRecordsFromBeforeTakeover` |
+| 910010418* of 097ac22f | A read fails | Class 2. One node's metadata was restored to before the record of an unanswered write that only its image had, and the other's copy was damaged before the image check had found that. The oracle had forgotten the first fault |
 
 In 10793*, from an earlier run, the simulated operator promotes a node without running the `volume accept-image` that it asks for.
 

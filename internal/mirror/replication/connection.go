@@ -148,7 +148,7 @@ func (v *Volume) AttachPrimary(link *Link, join Join) {
 		v.hasOwnSeries = false
 		v.Replica.StartSharedSeries(join.GetSeriesStart())
 	}
-	v.comparison = newComparison(v.Replica, join)
+	v.comparison, v.hasInheritedRecords = newComparison(v.Replica, join), true
 	v.linkCount++
 	v.updateWorkingSet()
 	v.primary.restart()

@@ -204,6 +204,8 @@ func (v *Volume) completePart(op *operation, err error) {
 	switch {
 	case op.err == nil && op.isFUA && !faultpoint.IsActive("fua-without-flush"):
 		v.completeFUA(op)
+	case op.err == nil && op.followsInheritedRecords():
+		v.Go(func(t *task.Task) { v.completeAfterDecisions(t, op) })
 	case op.err == nil && op.needsPublication():
 		v.awaitPublication(op)
 	default:

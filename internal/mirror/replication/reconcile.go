@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
@@ -83,29 +82,6 @@ func (v *Volume) Reconcile(t *task.Task, job Job) (Outcome, error) {
 		return Outcome{}, errLinkLost
 	}
 	return v.reconcileLocked(t, job)
-}
-
-// decideOpenRecords applies table B to the locked blocks that need it.
-func (v *Volume) decideOpenRecords(t *task.Task, blocks rangeset.Range) error {
-	var open rangeset.Set
-	for _, set := range []*rangeset.Set{v.Replica.GetSets().Open, &v.comparison.peerOpen} {
-		for run := range set.Runs(blocks) {
-			open.Add(run)
-		}
-	}
-	var group task.Group
-	for run := open.FindRun(0, wire.MaxBlockCount); run.Count > 0; run = open.FindRun(run.End(), wire.MaxBlockCount) {
-		job := Job{Blocks: run, Seed: uint64(v.Now()), isForGuest: true, precedesWrite: true}
-		group.Go(t, decisionParallelism, func(t *task.Task) error {
-			if !v.isServing() || v.primary.isRestarting {
-				return errLinkLost
-			}
-			job.Buffer = bufferpool.AllocateAligned(int(job.Blocks.Count) * block.Size)
-			_, err := v.reconcileLocked(t, job)
-			return err
-		})
-	}
-	return group.Wait(t)
 }
 
 // reconciliation is the state of one running Job.

@@ -53,7 +53,7 @@ func (v *Volume) AttachSecondary(link *Link) {
 		return
 	}
 	s.free.Initialize(v.Executor, &v.shared.peerRequests)
-	v.link, v.secondary = s.link, s
+	v.link, v.secondary, v.hasInheritedRecords = s.link, s, true
 	v.updateWorkingSet()
 }
 

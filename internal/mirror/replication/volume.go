@@ -150,6 +150,8 @@ type Volume struct {
 	comparison comparison
 	// hasOwnSeries means that the volume has taken a position without a link since its latest connection.
 	hasOwnSeries bool
+	// hasInheritedRecords means that no flush has decided the open records since the start or the latest connection.
+	hasInheritedRecords bool
 	// keptDigests identifies the contents that repairs have put into the quarantine. A repair that fails is repeated without end.
 	keptDigests map[xxh3.Uint128]bool
 
@@ -179,7 +181,7 @@ func New(shared *Shared, scheduler *task.Scheduler, id uint64, name string, path
 	}
 	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
 	v.sendOrder.Start, v.locks.Grant = (*operation).enterSendOrder, func(owner *lockOwner) { owner.onGrant() }
-	v.primary.volume = v
+	v.primary.volume, v.hasInheritedRecords = v, true
 	return v
 }
 
