@@ -18,26 +18,26 @@ linters:
     - unconvert
     - wastedassign
   settings:
-    # Each group of internal/ imports only itself and the groups before it: see docs/architecture.md.
+    # Each group of internal/ imports only itself and the groups before it: see docs/internals/architecture.md.
     depguard:
       rules:
         base:
           files: ["**/internal/base/**", "!$test"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
         platform:
           files: ["**/internal/platform/**", "!$test"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
             - twindisk/internal/platform
         storage:
           files: ["**/internal/storage/**", "!$test"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
             - twindisk/internal/platform
@@ -48,7 +48,7 @@ linters:
         mirror:
           files: ["**/internal/mirror/**", "!$test"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
             - twindisk/internal/platform
@@ -59,7 +59,7 @@ linters:
         control:
           files: ["**/internal/control/**", "!$test", "!**/peertest/**"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
             - twindisk/internal/platform
@@ -69,7 +69,7 @@ linters:
         serve:
           files: ["**/internal/serve/**", "!$test"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
             - twindisk/internal/platform
@@ -78,7 +78,7 @@ linters:
         witness:
           files: ["**/internal/witness/**", "!$test"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
             - twindisk/internal/platform
@@ -90,7 +90,7 @@ linters:
         daemon:
           files: ["**/internal/daemon/**", "!$test"]
           list-mode: lax
-          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/architecture.md" }]
+          deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:
             - twindisk/internal/base
             - twindisk/internal/platform

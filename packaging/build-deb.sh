@@ -20,7 +20,7 @@ install -D -m 644 -t "$root/lib/systemd/system" systemd/*.{service,socket}
 install -D -m 644 systemd/sysusers.conf "$root/usr/lib/sysusers.d/twindisk.conf"
 install -D -m 644 systemd/tmpfiles.conf "$root/usr/lib/tmpfiles.d/twindisk.conf"
 install -D -m 644 -t "$root/usr/share/twindisk" monitoring/{alerts.yml,dashboard.json} hooks/example.args
-install -D -m 644 -t "$root/usr/share/doc/twindisk" ../docs/*.md
+(cd ../docs && find . -name '*.md' -exec install -D -m 644 {} "$root/usr/share/doc/twindisk/{}" \;)
 install -d "$root/etc/twindisk"
 for completion in bash:bash-completion/completions/twindisk zsh:zsh/vendor-completions/_twindisk fish:fish/vendor_completions.d/twindisk.fish; do
 	"$binary_directory/twindisk" completion "${completion%%:*}" | install -D -m 644 /dev/stdin "$root/usr/share/${completion#*:}"

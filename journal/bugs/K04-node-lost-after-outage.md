@@ -18,4 +18,4 @@ The first script wrote to both stopped images in place of such a write. No write
 **Independent review: the argument holds.** In one history 0.3.0 has applied a write without a durable record, and the block should be served. In the other a guest has written another block of the region, and damage puts the same bytes into this one.
 The survivor has the same image, mark, table and log in both. It fails the read and overwrites nothing, and decides again when its peer returns. Delaying in-sync until the comparison ends would stop every volume of the survivor instead.
 
-**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) refuses a crashed directory, so the earlier release first compares its marked regions, and no converted pair has any. Tests: the crashed states of `TestArchivesUpgradeWhole` in test/upgrade, and `TestCrashedDirectoriesAreRefused`.
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) refuses a crashed directory, so the earlier release first compares its marked regions, and no converted pair has any. Tests: the crashed states of `TestArchivesUpgradeWhole` in test/upgrade, and `TestCrashedDirectoriesAreRefused`.

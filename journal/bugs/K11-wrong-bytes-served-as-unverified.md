@@ -21,4 +21,4 @@ Checksums of the new sectors alone do not help, since a damaged sector passes fo
 **Two cheaper ideas, rejected without an implementation.** A search for one flipped bit would recognize the expected failure's damage, but no larger one. It would also refuse a real tear: a write that changes one bit in each of two sectors, as in a bitmap, leaves a tear that is one bit from both versions.
 Refusing every mismatch on a disk that writes 4 KiB atomically would help only on such disks, and a file system need not pass that property on.
 
-**Closed in 0.5.0.** A close entry follows an acknowledged write within 10 ms, and a closed block has one checksum. `TestDamageOnBothNodesUnderUnflushedWriteIsNotServedAfterOutage` in test/recovery has the history. Damage to both copies under a record that neither node has closed still looks like a torn write, which is the first assumption of the [fault model](../../docs/guarantees.md).
+**Closed in 0.5.0.** A close entry follows an acknowledged write within 10 ms, and a closed block has one checksum. `TestDamageOnBothNodesUnderUnflushedWriteIsNotServedAfterOutage` in test/recovery has the history. Damage to both copies under a record that neither node has closed still looks like a torn write, which is the first assumption of the [fault model](../../docs/reference/guarantees.md).

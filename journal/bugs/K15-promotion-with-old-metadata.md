@@ -21,4 +21,4 @@ That leaves the witness, which would need the checksum of each degraded write be
 
 **Independent review: the argument holds.** The node refuses in both histories, so it serves no wrong data and overwrites nothing. Serving would be [K10](K10-promotion-after-lost-record.md) in the second.
 
-**An assumption in 0.5.0.** The two histories above are the second row of class 3 in the [fault model](../../docs/guarantees.md). Reads fail until `repair --accept-loss`, and nothing is lost. `TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted` ("old metadata") in test/recovery has the history, runs that command and checks the data.
+**An assumption in 0.5.0.** The two histories above are the second row of class 3 in the [fault model](../../docs/reference/guarantees.md). Reads fail until `repair --accept-loss`, and nothing is lost. `TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted` ("old metadata") in test/recovery has the history, runs that command and checks the data.

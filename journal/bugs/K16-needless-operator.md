@@ -31,4 +31,4 @@ The replica stays incomplete. Marking it as restored was rejected, because a for
 
 **Tests.** `TestBytesOfAcceptedImageWithoutMetadataAreKeptAndReported`, `TestAcceptedImageWithoutMetadataIsOverwrittenDespiteFullQuarantine`.
 
-**Intended in 0.5.0.** The loss of both copies of a sole node's checkpoint is in class 2 of the [fault model](../../docs/guarantees.md): it needs `promote --force`, and then `repair --accept-loss`, since no checksum is left. `TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted` ("lost checkpoints") in test/recovery has the history, runs both commands and checks the data. The simulator's oracle requires recovery without an operator in class 1.
+**Intended in 0.5.0.** The loss of both copies of a sole node's checkpoint is in class 2 of the [fault model](../../docs/reference/guarantees.md): it needs `promote --force`, and then `repair --accept-loss`, since no checksum is left. `TestPromotedNodeServesUnprovenBlocksOnlyOnceTheyAreAccepted` ("lost checkpoints") in test/recovery has the history, runs both commands and checks the data. The simulator's oracle requires recovery without an operator in class 1.

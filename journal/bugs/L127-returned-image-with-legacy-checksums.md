@@ -18,4 +18,4 @@ The returning image may be the original with the new version, or a backup with a
 
 **Expected failure.** `L127-returned-image-with-equal-crc32c.py` gets EIO for one such block. A block whose versions have different CRC32Cs is served.
 
-**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) needs every image to replace its CRC32Cs. It refuses a directory without them, and changes nothing. `TestConversionOfFormat3WaitsForUnmountedImage` in test/upgrade has the history.
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) needs every image to replace its CRC32Cs. It refuses a directory without them, and changes nothing. `TestConversionOfFormat3WaitsForUnmountedImage` in test/upgrade has the history.

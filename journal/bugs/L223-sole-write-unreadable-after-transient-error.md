@@ -20,4 +20,4 @@ The simulator's oracle does not excuse the survivor's failed reads and its `no-g
 
 **Tests.** The last five histories of `TestBlockHistories` fail without the fix. `TestDecideOnFallbacks` has seven new cases.
 
-**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) refuses a crashed directory. In format 5 a sole node closes a record before it acknowledges the write, and a resync's target takes the source's checksum of a block that it cannot get. Tests: the state `degraded-crashed` of `TestArchivesUpgradeWhole` and `TestUnreadableWriteOfFormat1OutlastsFailover` in test/upgrade, and `TestSoleWriteThatResyncCannotReadOutlastsFailover` in test/recovery.
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) refuses a crashed directory. In format 5 a sole node closes a record before it acknowledges the write, and a resync's target takes the source's checksum of a block that it cannot get. Tests: the state `degraded-crashed` of `TestArchivesUpgradeWhole` and `TestUnreadableWriteOfFormat1OutlastsFailover` in test/upgrade, and `TestSoleWriteThatResyncCannotReadOutlastsFailover` in test/recovery.

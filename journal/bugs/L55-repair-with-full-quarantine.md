@@ -21,5 +21,5 @@ The state file then grows by at most the size of the payloads for each replay.
 
 **Tests.** `TestUnexplainedBytesStayUntilQuarantineHasRoom`, `TestAcceptedImageIsOverwrittenDespiteFullQuarantine`, `TestStateFileKeepsWhatQuarantineRefuses`, and the history "After a reboot of both nodes, it postpones the repair until it can keep them".
 
-**Back in 0.5.0, as an assumption.** No repair waits for the quarantine any more ([S100](S100-large-restore-stops-at-quarantine.md)). This history restores a node's metadata and the witness to one instant, which is in class 3 of the [fault model](../../docs/guarantees.md).
+**Back in 0.5.0, as an assumption.** No repair waits for the quarantine any more ([S100](S100-large-restore-stops-at-quarantine.md)). This history restores a node's metadata and the witness to one instant, which is in class 3 of the [fault model](../../docs/reference/guarantees.md).
 The script again loses the 65 MiB that the quarantine cannot keep. They are reported, with a warning. If the witness is not restored, it exposes the metadata, and nothing is overwritten: `TestRestoredMetadataOfSoleNodeLeavesLaterWrite`.

@@ -18,6 +18,6 @@ A secondary reported `in-sync` before it had stored its readmission, and after a
 `TestSecondaryThatReportsInSyncTakesOverAfterCrash`.
 
 **Back in 0.5.0, as an assumption.** A node in sync writes one log file. If that loses its last batches and the peer is restored, before the witness has a later checkpoint number, the state equals a power loss before the write and damage to one image.
-The old version is then served. The flushed bytes are reported, and kept in the quarantine. That is class 3 of the [fault model](../../docs/guarantees.md). `TestFlushedWriteIsKeptAfterRollbackOfBothLogs` replaces the test above, and requires only that trace.
+The old version is then served. The flushed bytes are reported, and kept in the quarantine. That is class 3 of the [fault model](../../docs/reference/guarantees.md). `TestFlushedWriteIsKeptAfterRollbackOfBothLogs` replaces the test above, and requires only that trace.
 
 A model that wrote none of the code has confirmed class 3: a lost end of the log beside a restored peer leaves the same state as a power loss before the write beside damage to the image.

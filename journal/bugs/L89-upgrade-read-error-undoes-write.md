@@ -26,4 +26,4 @@ L70's script has the first history as its variant `bad-sector`, and requires the
 **Independent review: the argument holds.** Format 1 stores nothing for each write to a marked region, and an image's change time names no block. The pair refuses in both histories, and loses neither copy.
 `TestOperatorRepairsBadSectorOfFormat1FromIntactCopy` and `TestUnreadableWriteOfFormat1OutlastsFailover` run one history each on a frozen archive, and replace the variant `bad-sector`.
 
-**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) refuses a killed node's directory, and then one with blocks that its release has left without a checksum. The earlier release resyncs first, or the operator converts with `--allow-unresolved` and names the good copy. `TestOperatorRepairsBadSectorOfFormat1FromIntactCopy` in test/upgrade has the history with those commands.
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) refuses a killed node's directory, and then one with blocks that its release has left without a checksum. The earlier release resyncs first, or the operator converts with `--allow-unresolved` and names the good copy. `TestOperatorRepairsBadSectorOfFormat1FromIntactCopy` in test/upgrade has the history with those commands.

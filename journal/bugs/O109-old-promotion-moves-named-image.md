@@ -10,4 +10,4 @@
 
 **Test.** The expected failure.
 
-**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) refuses a degraded pair whose promotion may not have ended with a rejoin, so the earlier release resyncs first. `TestReusedNamedImageOfFormat1StaysAtItsPathAfterEarlierPromotion` in test/upgrade has the history.
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) refuses a degraded pair whose promotion may not have ended with a rejoin, so the earlier release resyncs first. `TestReusedNamedImageOfFormat1StaysAtItsPathAfterEarlierPromotion` in test/upgrade has the history.

@@ -23,4 +23,4 @@ That state equals the one of L55, in which the metadata and the witness were res
 
 **Still open.** The wait was disabled on trial, and [L55](L55-repair-with-full-quarantine.md) then lost 65 MiB of flushed writes. See [image identity](../design/image-identity.md#the-wait-for-the-quarantine-stays).
 
-**Closed in 0.5.0.** No repair waits for the quarantine any more. The witness exposes a sole node's restored metadata, unless it was restored to the same instant, which is an assumption of the [fault model](../../docs/guarantees.md). The later writes of that history are reported, and kept only as far as the quarantine has room: that is the cost, which [L55](L55-repair-with-full-quarantine.md) had avoided. The script passes. Tests in test/verify: `TestRestoredImageIsRepairedDespiteFullQuarantine` ("both stopped, rebooted") and `TestUnexplainedBytesAreKeptOrCountedAsRefused`.
+**Closed in 0.5.0.** No repair waits for the quarantine any more. The witness exposes a sole node's restored metadata, unless it was restored to the same instant, which is an assumption of the [fault model](../../docs/reference/guarantees.md). The later writes of that history are reported, and kept only as far as the quarantine has room: that is the cost, which [L55](L55-repair-with-full-quarantine.md) had avoided. The script passes. Tests in test/verify: `TestRestoredImageIsRepairedDespiteFullQuarantine` ("both stopped, rebooted") and `TestUnexplainedBytesAreKeptOrCountedAsRefused`.

@@ -24,4 +24,4 @@ A truncated or replaced image of that peer makes all its blocks unresolved, whic
 
 **Tests.** `TestBadSectorUnderUnansweredWriteIsRepairedAfterEarlierOutage` and `TestDecideOnUnreadableWrites`. `TestBadSectorStaysUnreadableBesideWriteThatStartedWithoutPeer` and `TestBadSectorIsUnreadableDuringResyncOfTruncatedImage` show the open cases.
 
-**Closed in 0.5.0.** A copy that matches the previous checksum decides a record that no node has closed: `TestBadSectorIsRepairedBesideWriteThatStartedWithoutPeer`. The case with a truncated image has a storage fault on each node, which is class 2 of the [fault model](../../docs/guarantees.md). `TestBadSectorIsUnreadableDuringResyncOfTruncatedImage` runs `repair --accept-loss` for it, and reads the block.
+**Closed in 0.5.0.** A copy that matches the previous checksum decides a record that no node has closed: `TestBadSectorIsRepairedBesideWriteThatStartedWithoutPeer`. The case with a truncated image has a storage fault on each node, which is class 2 of the [fault model](../../docs/reference/guarantees.md). `TestBadSectorIsUnreadableDuringResyncOfTruncatedImage` runs `repair --accept-loss` for it, and reads the block.

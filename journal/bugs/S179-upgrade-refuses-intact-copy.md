@@ -13,4 +13,4 @@ The older formats do not say whether a write preceded the rejection. Damage alon
 
 **Expected failure.** `S179-upgrade-refuses-intact-copy.py`. Its control follows that step.
 
-**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/format.md) refuses a listed node with a rejected block, so the earlier release first repairs it from the peer. `TestConversionOfFormat3WaitsForRepairFromPeer` in test/upgrade has the history.
+**Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) refuses a listed node with a rejected block, so the earlier release first repairs it from the peer. `TestConversionOfFormat3WaitsForRepairFromPeer` in test/upgrade has the history.

@@ -3,7 +3,7 @@
 ## Problem
 
 Format 5 replaces the logs and state files of formats 1 to 4, and the code that recovered them after a crash is deleted. Every stored directory must still open whole,
-the conversion may be interrupted anywhere, and VMs on 0.4.0 should only pause. `internal/storage/convert` does that. [The format](../../docs/format.md) lists its steps.
+the conversion may be interrupted anywhere, and VMs on 0.4.0 should only pause. `internal/storage/convert` does that. [The format](../../docs/internals/format.md) lists its steps.
 
 ## Crashed directories
 

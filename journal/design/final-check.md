@@ -37,7 +37,7 @@ The developers' 1,150,000 seeds of `TestRandomFaults` on the product code of 826
 
 ### Promises that the campaign does not check
 
-The campaign checks the five promises of the design and the twelve in [the manual](../../docs/guarantees.md), except for these parts.
+The campaign checks the five promises of the design and the twelve in [the manual](../../docs/reference/guarantees.md), except for these parts.
 
 | Promise | What the campaign lacks | Checked elsewhere |
 |---|---|---|
@@ -48,7 +48,7 @@ The campaign checks the five promises of the design and the twelve in [the manua
 | Held requests fail after `io_hold_timeout` | It requires only that no write is acknowledged | Not examined |
 | `degraded_writes = "refuse"`, forced promotion, and clocks that drift | It uses none | `test/simulation` |
 | Growing a volume under load, and the hooks that restart VMs | It uses neither | `test/volumes`, `test/e2e` |
-| A restored image catches up | A restore after both nodes crashed, which is a [stated limit](../../docs/format.md#replaced-and-restored-images) | None |
+| A restored image catches up | A restore after both nodes crashed, which is a [stated limit](../../docs/internals/format.md#replaced-and-restored-images) | None |
 
 Fuzzing, saturation and the simulator's planted faults were not part of this check.
 

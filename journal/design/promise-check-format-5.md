@@ -23,7 +23,7 @@ These rules are stricter than for format 4:
 
 ## Promises
 
-Numbers refer to [the guarantees](../../docs/guarantees.md#promises).
+Numbers refer to [the guarantees](../../docs/reference/guarantees.md#promises).
 
 | Promise | Check |
 |---|---|

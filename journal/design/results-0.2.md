@@ -103,7 +103,7 @@ These releases had no write log, and their targets have other numbers and limits
 ### Method
 
 The machine is an otherwise idle 32-vCPU AMD EPYC VM with Linux 6.18, one virtio disk and ext4. Both nodes and the load run on it, with 40
-sparse volumes of 100 GB, 1 GiB prefilled, and verify at 55 MB/s. [Simulated guests](../../docs/guest.md) describes the profiles. QEMU quorum is
+sparse volumes of 100 GB, 1 GiB prefilled, and verify at 55 MB/s. [Simulated guests](../../docs/internals/guest.md) describes the profiles. QEMU quorum is
 Debian's `qemu-storage-daemon`, with eight daemons for each node and a Unix socket as its link. It has no checksums, encryption, verify or failover.
 
 Figures are medians of three alternated runs, with ranges. A run is 1 s of warm-up and 3 s of measurement, on a fresh system. The baseline is commit
@@ -151,8 +151,8 @@ On disk it is fio writing two independent copies of a similar load, without read
 | T7 | Quiet guests in `neighbor` | 2x `peak-4k` | – | 1,373 (671–3,326) | – | 315 | missed: 4.4x (1.9x on another VM) |
 | | `uniform` | 1.25x `peak-4k` | – | 282 (269–1,488) | – | 315 | **met**: 0.90x |
 | T8 | `saturate` with verify, tmpfs, kIOPS | costs under 3% | – | 486 (340–513) | – | 487 (340–512) without | **met** |
-| | `peak` with verify, tmpfs | costs under 10% | – | 567 (528–1,106) | – | 547 (537–696) without | **met**: 4%; but 13%† on [smaller VMs](../../docs/verify.md) |
-| | `verify run`, and `saturate` on disk | 80% of the read rate; 8% | – | [Verify](../../docs/verify.md) | – | – | **met**† |
+| | `peak` with verify, tmpfs | costs under 10% | – | 567 (528–1,106) | – | 547 (537–696) without | **met**: 4%; but 13%† on [smaller VMs](../../docs/reference/verify.md) |
+| | `verify run`, and `saturate` on disk | 80% of the read rate; 8% | – | [Verify](../../docs/reference/verify.md) | – | – | **met**† |
 | T9 | Stall when the secondary crashes, ms | 200 | – | 37 (37–39) | – | – | **met** |
 | | when it is silent, ms | 1,000 | – | 456 (454–533) | – | 500 (timeout) | **met** |
 | T10 | Primary crashes: survivor serves, s | 5 | – | 3.08 (3.08–3.10) | – | 3 (timeout) | **met** |
@@ -162,7 +162,7 @@ On disk it is fio writing two independent copies of a similar load, without read
 | T12 | Reads in `peak`, NBD, tmpfs | QEMU quorum's | 2,462 (2,234–2,851) | 264 (254–4,555) | 1,138 (400–8,569) | – | **met**: 0.23x, and 0.64x in the best runs |
 | | 1 MiB reads, fio, GB/s | QEMU quorum's | – | 13.2 (13.0–13.4) | 6.4 (6.1–6.4) | – | **met**†, on 14 cores against 8.5 |
 
-[Separate machines](../../docs/fleet.md) has the latency over a real network.
+[Separate machines](../../docs/internals/separate-machines.md) has the latency over a real network.
 
 ### Against release 0.2.0
 

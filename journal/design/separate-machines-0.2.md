@@ -64,7 +64,7 @@ cannot take over. Without peer and witness, a primary holds writes by design. A 
 
 ### Witness faults
 
-During the other 127 faults, one member and then all members lost power. The witness was also [restored](../../docs/witness.md#incarnations) twice, from backups
+During the other 127 faults, one member and then all members lost power. The witness was also [restored](../../docs/reference/witness.md#incarnations) twice, from backups
 that were 33 and 23 s old, and emptied twice. The worst stall was 8.1 s. Three more restores then hit all 12 pairs, each time after one node
 had been excluded without learning of it. That node never served, and all pairs were in sync within 9 s after the fault's end.
 

@@ -1,6 +1,6 @@
 # Tests on separate machines
 
-[docs/fleet.md](../../docs/fleet.md) has the method, and [separate-machines-0.2.md](separate-machines-0.2.md) the tables of release 0.2. This file has the runs, and what they exposed.
+[docs/fleet.md](../../docs/internals/separate-machines.md) has the method, and [separate-machines-0.2.md](separate-machines-0.2.md) the tables of release 0.2. This file has the runs, and what they exposed.
 
 ## Fault campaigns
 
@@ -27,7 +27,7 @@ No campaign here failed or was discarded.
 - **That check can fail.** In the rehearsal, all six images were rejected when judged against a time 10 s too late.
 - On c75adf7 the checker saw 7 rollbacks of unflushed writes, each across a power loss of both nodes, which the promises allow. 27 random faults struck a pair that was not in sync.
   Seven more were drawn but skipped, because no node had the required role or state.
-- With a stale backup, all 12 excluded nodes reported `the witness has lost data`, in both scenarios. The window that [remains](../../docs/witness.md#incarnations), a fresh backup and no
+- With a stale backup, all 12 excluded nodes reported `the witness has lost data`, in both scenarios. The window that [remains](../../docs/reference/witness.md#incarnations), a fresh backup and no
   survivor at the witness, was not injected.
 - A primary that was killed within seconds of a restore stalled its guests for up to 7.3 s instead of 3.1.
 - The hypervisor keeps completed direct writes, so these runs say little about the syncs of image data. The simulated power loss on one machine covers them.
@@ -57,7 +57,7 @@ Seeds 90505 and 90508 are short schedules of local faults, added before judging 
 
 ### Outages with the write log
 
-Commit 23e3047 ran on four pairs, with guest seeds 7100 to 7103. [docs/fleet.md](../../docs/fleet.md#results) has the results. All 24 images that were dumped after a
+Commit 23e3047 ran on four pairs, with guest seeds 7100 to 7103. [docs/fleet.md](../../docs/internals/separate-machines.md#results) has the results. All 24 images that were dumped after a
 power loss of the whole rack held every flushed write, with a tolerance of 500 ms. Eight unflushed writes were rolled back, each across such a power loss.
 The reports' causes and times were checked, but not each of their blocks against the dumps.
 

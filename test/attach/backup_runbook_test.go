@@ -16,7 +16,7 @@ import (
 
 // readBackupScript takes the script from the manual, with this node's paths in place of the packaged ones.
 func (f *fixture) readBackupScript() string {
-	script := regexp.MustCompile("(?s)# Usage: back-up-vm.*?```").FindString(pairtest.ReadText("../../docs/runbooks.md"))
+	script := regexp.MustCompile("(?s)# Usage: back-up-vm.*?```").FindString(pairtest.ReadText("../../docs/runbooks/customers.md"))
 	return fmt.Sprintf("umask 022; twindisk() { %q \"$@\" --config %q; }\n", pairtest.GetExecutable(), f.GetPath(nodeA, "node.toml")) +
 		strings.NewReplacer("```", "", "/run/twindisk/nbd.sock", f.GetPath(nodeA, "nbd.sock")).Replace(script)
 }

@@ -1,5 +1,5 @@
 // Package campaign injects faults into real twindisk processes under load, and holds what
-// the guests and the images show against the promises in docs/guarantees.md. Run does so on
+// the guests and the images show against the promises in docs/reference/guarantees.md. Run does so on
 // one machine. Drive loads a pair on other machines, whose faults come from outside.
 package campaign
 

@@ -15,7 +15,7 @@ import (
 	"twindisk/test/pairtest"
 )
 
-var isFullSize = flag.Bool("full", false, "run at the sizes that docs/verify.md reports")
+var isFullSize = flag.Bool("full", false, "run at the sizes that docs/reference/verify.md reports")
 
 const (
 	nodeA, nodeB = pairtest.A, pairtest.B

@@ -18,7 +18,7 @@ import (
 	"twindisk/test/pairtest"
 )
 
-var isFullSize = flag.Bool("full", false, "run at the sizes that docs/volumes.md reports")
+var isFullSize = flag.Bool("full", false, "run at the sizes that docs/guide/volumes.md reports")
 
 const (
 	nodeA, nodeB = pairtest.A, pairtest.B

@@ -1,5 +1,5 @@
 // Command witnessload measures a three-member witness under simulated pairs, each
-// with its own certificate and connection. See docs/witness.md.
+// with its own certificate and connection. See docs/reference/witness.md.
 package main
 
 import (

@@ -1,4 +1,4 @@
-// Package recovery holds the three decision tables of docs/architecture.md as pure functions.
+// Package recovery holds the three decision tables of docs/internals/architecture.md as pure functions.
 //
 // Each function has one case for each row of its table, in the table's order. The first matching row applies, and
 // nothing revises its result. The model in spec/recoverymodel calls these functions, so run it after each change.

@@ -1,5 +1,5 @@
 // Package metadata defines a node's on-disk structures, apart from the checksum
-// table and the divergence log. docs/format.md describes them.
+// table and the divergence log. docs/internals/format.md describes them.
 package metadata
 
 import (

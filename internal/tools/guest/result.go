@@ -28,7 +28,7 @@ type GuestResult struct {
 	LongestStallMs float64 `json:"longest_stall_ms"`
 }
 
-// Result is the output of --json. docs/guest.md describes its fields.
+// Result is the output of --json. docs/internals/guest.md describes its fields.
 type Result struct {
 	Workload workload.Options `json:"workload"`
 	Protocol client.Protocol  `json:"protocol"`

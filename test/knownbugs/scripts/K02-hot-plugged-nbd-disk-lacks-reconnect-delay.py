@@ -2,7 +2,7 @@
 """Under libvirt before 9.2, an NBD disk is hot-plugged with another discard option than `volume xml --nbd` prints.
 The daemon then restarts while a write is unanswered.
 
-Expected (docs/libvirt.md): the guest sees no I/O error. --control plugs the disk as it is printed.
+Expected (docs/guide/libvirt.md): the guest sees no I/O error. --control plugs the disk as it is printed.
 """
 import re
 import signal

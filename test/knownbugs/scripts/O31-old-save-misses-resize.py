@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A volume is grown while its VM is paused. The VM is saved without the dbus-vmstate object, and restored after `volume allow-restore`.
 
-Expected (docs/vhost-user.md): the guest sees the new size when its device starts. --control gives the VM that object.
+Expected (docs/reference/vhost-user.md): the guest sees the new size when its device starts. --control gives the VM that object.
 """
 from guest_vm import Guest, build_initramfs, build_vhost_arguments, build_vmstate_arguments
 from pair_harness import MIB, Pair, record_violation, run_main

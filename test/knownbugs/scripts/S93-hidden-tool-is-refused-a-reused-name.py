@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The nodes cannot see root's processes (hidepid=2). Root fills a volume whose name was used before, with the `qemu-img convert` of docs/nbd.md.
+"""The nodes cannot see root's processes (hidepid=2). Root fills a volume whose name was used before, with the `qemu-img convert` of docs/reference/nbd.md.
 
 Expected: the command succeeds. --control mounts /proc with hidepid=0.
 """
