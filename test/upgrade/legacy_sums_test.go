@@ -76,12 +76,13 @@ func TestInterruptedConversionEndsWithoutLegacySums(t *testing.T) {
 		p.StartNodes(pairtest.Nodes...)
 		awaitCheckedImages(p, p.AwaitInSync())
 		require.True(t, findReport(t, p, damagedBlock).Repaired)
-		awaitCheckedImages(p, p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...))
+		p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
 
 		for _, node := range pairtest.Nodes {
+			primary := p.AwaitProven() // A mismatch starts an image check, which could find the next one before verify does.
 			index := collidingBlock + 10*int(node)
 			p.WriteImage(p.GetImagePath(node, "vm00"), int64(index)*block.Size, buildCollision(t, generateBlocks(index, 1, firstVersion)))
-			p.RunScan(p.AwaitInSync(), 1, "verify", "run")
+			p.RunScan(primary, 1, "verify", "run")
 			report := findReport(t, p, int64(index))
 			require.True(t, report.Repaired && report.Cause == divergence.ChecksumMismatch && *report.DamagedNode == node, "%+v", report)
 		}
