@@ -58,6 +58,7 @@ configure_nodes() {
   local node node_directory
   for node in a b; do
     node_directory=$run_directory/pair0/$node
+    sed -i /^log_size/d "$node_directory/node.toml" # A pair that is created without volumes gets a small log.
     [[ -z ${CHECKSUM_CACHE_SIZE:-} ]] ||
       sed -i -e "1i checksum_cache_size = '$CHECKSUM_CACHE_SIZE'" -e '/^checksum_cache_size/d' "$node_directory/node.toml"
     mkdir -p -- "$node_directory/volatile"
@@ -73,11 +74,11 @@ prepare_nodes() {
   "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes 0 "$@" >&2
   "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2
   configure_nodes "$volatile_directory"
-  [[ -n $loop_directory ]] || return 0
   for node in a b; do
-    # A node takes moved metadata for a copy, so the pair and its witness start again without state.
+    # A log keeps its size, and a node takes moved metadata for a copy, so the pair and its witness start again without state.
     rm -rf -- "$run_directory/pair0/$node/metadata" "${volatile_directory:?}/$node"/* "$run_directory/witness/etcd"
-    sed -i "s|^data_directory.*|data_directory = '$loop_directory/disks/$node'|" "$run_directory/pair0/$node/node.toml"
+    [[ -z $loop_directory ]] ||
+      sed -i "s|^data_directory.*|data_directory = '$loop_directory/disks/$node'|" "$run_directory/pair0/$node/node.toml"
   done
 }
 
