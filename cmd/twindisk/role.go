@@ -23,18 +23,25 @@ Copy any image that you need first. That of a volume which the peer lacks is kep
 )
 
 func newSwitchoverCommand() *cobra.Command {
-	return bindLocalNode(&cobra.Command{
-		Use:   "switchover",
-		Short: "Exchange the roles of an in-sync pair; the hooks restart the VMs on the other node",
-	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+	cmd := &cobra.Command{Use: "switchover", Short: "Exchange the roles of an in-sync pair"}
+	isRoleOnly := cmd.Flags().Bool("role-only", false, "move no VM: the former primary forwards its clients' requests")
+	restartsVMs := cmd.Flags().Bool("restart-vms", false, "shut the primary's VMs down, and start them on the other node")
+	cmd.MarkFlagsMutuallyExclusive("role-only", "restart-vms")
+	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, _ []string) error {
+		mode := admin.KeepVMsIfPossible
+		if *isRoleOnly {
+			mode = admin.RoleOnly
+		} else if *restartsVMs {
+			mode = admin.RestartVMs
+		}
 		status, err := node.readStatus(cmd.Context())
 		if err != nil {
 			return err
 		}
 		warnAboutUncheckedImages(cmd, status)
 		return changeRole(cmd, node, func(ctx context.Context) error {
-			err := node.Switchover(ctx)
-			if err == nil {
+			err := node.Switchover(ctx, mode)
+			if err == nil && mode != admin.RoleOnly {
 				waitForVMs(cmd, node)
 			}
 			return err

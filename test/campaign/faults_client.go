@@ -81,7 +81,7 @@ func cancelSwitchover(p *pair) {
 	target, formerPrimary := p.drawNode(), p.primary
 	p.cancelUntilDone("switch over through "+target.name, func(ctx context.Context) error {
 		formerPrimary = p.primary
-		return target.admin.Switchover(ctx)
+		return target.admin.Switchover(ctx, admin.RestartVMs)
 	}, func() bool { return p.primary != formerPrimary })
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/test/history"
 )
@@ -123,7 +124,9 @@ func (p *pair) restoreNetwork() {
 
 func (p *pair) switchOver() {
 	target := p.drawNode()
-	p.runStep("switch over through "+target.name, target.admin.Switchover)
+	p.runStep("switch over through "+target.name, func(ctx context.Context) error {
+		return target.admin.Switchover(ctx, admin.RestartVMs)
+	})
 }
 
 // damageBlocks overwrites up to four blocks within a range of an image of server, or

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/tools/cluster"
 	"twindisk/test/pairtest"
@@ -152,7 +153,7 @@ func TestServerDiesAndHookMovesLibvirtDomain(t *testing.T) {
 	require.Same(t, p.b, p.waitForSync())
 
 	// A domain without an operating system ignores the power button.
-	require.NoError(t, p.b.service.Switchover(t.Context()))
+	require.NoError(t, p.b.service.Switchover(t.Context(), admin.RestartVMs))
 	require.Same(t, p.a, p.waitForSync())
 	require.Contains(t, p.b.readLog(), "forced off after ignoring the power button for 2 s: web-b")
 	waitForAttachment(p.a)

@@ -69,7 +69,7 @@ func (c *scenario) stopWitness() {
 }
 
 func (c *scenario) executeSwitchover(id block.NodeID) error {
-	return c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.Switchover(t, admin.Operation{}) })
+	return c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ExchangeRoles(t, admin.RestartVMs, admin.Operation{}) })
 }
 
 func (c *scenario) createVolume(name string, size int64) {

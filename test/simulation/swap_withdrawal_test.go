@@ -28,7 +28,7 @@ func TestSecondaryReportsWithdrawnSwitchover(t *testing.T) {
 		c.Witness.OnRefusal = func() {}
 		n := c.nodes[c.secondary]
 		var err error
-		n.run(func(t *task.Task) error { return n.pair.Switchover(t, admin.Operation{}) }, func(result error) { err = result })
+		n.run(func(t *task.Task) error { return n.pair.ExchangeRoles(t, admin.RestartVMs, admin.Operation{}) }, func(result error) { err = result })
 		require(c.RunUntil(5*time.Second, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, string(membership.Handover)) }), "no handover is pending")
 		c.waitUntil(15*time.Second, "answered", func() bool { return err != nil })
 		requireErrorText(err, "the roles stay")

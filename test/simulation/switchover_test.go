@@ -13,7 +13,7 @@ func TestWitnessOutageDuringSwitchoverKeepsRoles(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		n, term := c.nodes[c.primary], c.record.Term
 		var err error
-		n.run(func(t *task.Task) error { return n.pair.Switchover(t, admin.Operation{}) }, func(result error) { err = result })
+		n.run(func(t *task.Task) error { return n.pair.ExchangeRoles(t, admin.RestartVMs, admin.Operation{}) }, func(result error) { err = result })
 		// The handover is stored before it is sent.
 		require(c.RunUntil(5*time.Second, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, string(membership.Handover)) }), "no handover is pending")
 		c.Witness.SetDown(true)

@@ -271,7 +271,7 @@ type Service interface {
 	// ExpectVMStop precedes `vms stop`. It ends any on_promote, and the attached VMs are then not started again.
 	ExpectVMStop(ctx context.Context) error
 	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
-	Switchover(ctx context.Context) error
+	Switchover(ctx context.Context, mode SwitchoverMode) error
 	// ForcePromote makes this node the sole primary, even if it lacks acknowledged writes.
 	ForcePromote(ctx context.Context) error
 	// DiscardLocalWrites lets a node rejoin, as a resync target, after its peer's forced promotion.

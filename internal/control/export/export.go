@@ -10,29 +10,36 @@ import (
 	"twindisk/internal/control/admin"
 )
 
-// Volume is a volume that guests may attach.
-type Volume struct {
+// Description is what either node needs in order to offer a volume to clients.
+type Description struct {
 	// ID differs between volumes that have had the same Name.
-	ID   uint64
-	Name string
+	ID   uint64 `json:"id"`
+	Name string `json:"name"`
 	// IsNameReused means that a deleted volume had this Name.
-	IsNameReused bool
+	IsNameReused bool `json:"is_name_reused,omitzero"`
 	// IsImporting means that only the importer may attach.
-	IsImporting bool
+	IsImporting bool `json:"is_importing,omitzero"`
 	// Serial is the serial number that guests see.
-	Serial   string
+	Serial string       `json:"serial"`
+	Size   int64        `json:"size"`
+	Limits admin.Limits `json:"limits,omitzero"`
+}
+
+// Volume is a volume that this node serves as the primary.
+type Volume struct {
+	Description
 	Executor eventloop.Executor
 	Device   block.Device
 	Store    block.AttachmentStore
-	Size     int64
-	Limits   admin.Limits
 }
 
 // Set is what the front ends serve. It is treated as immutable.
 type Set struct {
-	// IsSecondary means that another node is the primary, so no VM may run here.
+	// IsSecondary means that another node is the primary.
 	IsSecondary bool
-	PairID      string
+	// IsStopping means that the node serves no client any more.
+	IsStopping bool
+	PairID     string
 	// PromotionTerm is the term in which this node became the primary, or 0 until it has served since then.
 	PromotionTerm uint64
 	Volumes       []Volume
@@ -46,13 +53,14 @@ func (s Set) HasSamePromotion(other Set) bool {
 }
 
 func (s Set) isEquivalent(other Set) bool {
-	return s.IsSecondary == other.IsSecondary && s.HasSamePromotion(other) && slices.Equal(s.Volumes, other.Volumes)
+	return s.IsSecondary == other.IsSecondary && s.IsStopping == other.IsStopping &&
+		s.HasSamePromotion(other) && slices.Equal(s.Volumes, other.Volumes)
 }
 
 // Frontend serves volumes to guests. Its methods may block, and are never called concurrently.
 type Frontend interface {
-	// ApplyExports closes each export whose Device set lacks, or all if PromotionTerm has changed, and
-	// waits for their requests. It then opens the missing exports, announces new sizes and applies new limits.
+	// ApplyExports stops using each Device that set lacks, or all if PromotionTerm has changed. It then serves the
+	// others, announces new sizes and applies new limits. With IsStopping, it waits for the clients' requests.
 	ApplyExports(set Set)
 	// RemoveExport closes the export with name, unless a client is attached to it.
 	RemoveExport(name string) error
@@ -125,6 +133,6 @@ func (e *Exporter) RemoveVolume(t *task.Task, name string) error {
 
 // RemoveAll closes every export of a stopping node, without a change of role.
 func (e *Exporter) RemoveAll(t *task.Task) {
-	e.SetDesired(Set{IsSecondary: e.desired.IsSecondary, Term: e.desired.Term})
+	e.SetDesired(Set{IsSecondary: e.desired.IsSecondary, IsStopping: true, Term: e.desired.Term})
 	e.WaitUntilApplied(t)
 }

@@ -71,11 +71,13 @@ func TestOnlyTheLatestPendingSetIsApplied(t *testing.T) {
 
 func TestRemovedVolumeIsNotExportedAgain(t *testing.T) {
 	f := newFixture(t)
-	f.loop.Call(func() { f.SetDesired(Set{PromotionTerm: 1, Volumes: []Volume{{Name: "attached"}, {Name: "idle"}}}) })
+	f.loop.Call(func() {
+		f.SetDesired(Set{PromotionTerm: 1, Volumes: []Volume{{Description: Description{Name: "attached"}}, {Description: Description{Name: "idle"}}}})
+	})
 	<-f.appliedSets
 	require.Error(t, f.runTask(t, func(running *task.Task) error { return f.RemoveVolume(running, "attached") }))
 	require.NoError(t, f.runTask(t, func(running *task.Task) error { return f.RemoveVolume(running, "idle") }))
-	expected := Set{PromotionTerm: 1, Volumes: []Volume{{Name: "attached"}}}
+	expected := Set{PromotionTerm: 1, Volumes: []Volume{{Description: Description{Name: "attached"}}}}
 	require.Equal(t, expected, f.GetDesired())
 	require.Equal(t, expected, f.GetApplied())
 }

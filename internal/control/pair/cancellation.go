@@ -59,17 +59,18 @@ func (p *Pair) awaitServingUnlessCancelled(t *task.Task, operation admin.Operati
 }
 
 // forwardSwitchover has the primary run the switchover, and passes a cancellation of operation on to it.
-func (p *Pair) forwardSwitchover(t *task.Task, s *session, operation admin.Operation) error {
+func (p *Pair) forwardSwitchover(t *task.Task, s *session, mode admin.SwitchoverMode, operation admin.Operation) error {
 	defer p.watchCancellation(operation, func() { cancelSwitchoverNotification.Send(s.Connection, peer.Empty{}) })()
-	if _, err := switchoverProcedure.Call(t, s.Connection, peer.Empty{}); s.Err() == nil {
+	if _, err := switchoverProcedure.Call(t, s.Connection, mode); s.Err() == nil {
 		return err
 	}
 	return nil // The handover ends the session before the reply.
 }
 
 // handleSwitchover runs the switchover that the secondary has forwarded.
-func (p *Pair) handleSwitchover(t *task.Task, _ *peer.Connection, _ peer.Empty) (peer.Empty, error) {
+func (p *Pair) handleSwitchover(t *task.Task, _ *peer.Connection, mode admin.SwitchoverMode) (peer.Empty, error) {
 	s := p.session
 	initialCount := s.switchoverCancellationCount
-	return peer.Empty{}, p.Switchover(t, admin.Operation{IsCancelled: func() bool { return s.switchoverCancellationCount != initialCount }})
+	operation := admin.Operation{IsCancelled: func() bool { return s.switchoverCancellationCount != initialCount }}
+	return peer.Empty{}, p.ExchangeRoles(t, mode, operation)
 }

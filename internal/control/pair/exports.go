@@ -38,10 +38,12 @@ func (p *Pair) listExports() (exports []export.Volume) {
 	for _, v := range p.volumes {
 		if v.isAvailable() {
 			v.SetGuestSize(v.entry.ReadySize)
-			exports = append(exports, export.Volume{
-				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Store: v.Volume, Size: v.entry.ReadySize,
+			description := export.Description{
+				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Size: v.entry.ReadySize,
 				Limits: v.entry.Limits, IsImporting: v.entry.IsImporting, Serial: p.catalog.GetSerial(v.entry),
-			})
+			}
+			exports = append(exports,
+				export.Volume{Description: description, Executor: v.Executor, Device: v.Volume, Store: v.Volume})
 		}
 	}
 	return exports

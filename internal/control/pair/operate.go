@@ -35,8 +35,20 @@ func (p *Pair) awaitServing(t *task.Task) error {
 	return p.awaitServingUnlessCancelled(t, admin.Operation{})
 }
 
-// Switchover exchanges the roles of an in-sync pair. No data moves.
+// Switchover is ExchangeRoles with admin.KeepVMsIfPossible.
 func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
+	return p.ExchangeRoles(t, admin.KeepVMsIfPossible, operation)
+}
+
+// ExchangeRoles needs an in-sync pair. No data moves.
+func (p *Pair) ExchangeRoles(t *task.Task, mode admin.SwitchoverMode, operation admin.Operation) error {
+	if p.options.DoVMsFollowRole != nil && p.options.DoVMsFollowRole() {
+		if mode == admin.RoleOnly {
+			return fmt.Errorf("the hooks of node %s move its VMs with the role, so --role-only is not possible: "+
+				"on_check must print `features per-vm` on both nodes", p.options.Self)
+		}
+		mode = admin.RestartVMs
+	}
 	// The peer's heartbeat may bring a new record before the witness's reply does.
 	if p.machine.IsInSync() && p.machine.IsWitnessReachable() && !p.machine.IsConfirmed() {
 		p.waitFor(t, confirmationTimeout, p.machine.IsConfirmed)
@@ -45,29 +57,29 @@ func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
 	if !p.machine.IsInSync() || !p.canRecordHandover(s) || p.isSwitching {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
-	var hasStoppedGuests bool
+	var hasBegun bool
 	err := operation.Err()
 	if err == nil && p.machine.IsPrimary() {
-		hasStoppedGuests, err = p.handOver(t, s, operation)
+		hasBegun, err = p.handOver(t, s, mode, operation)
 	} else if err == nil {
-		err = p.forwardSwitchover(t, s, operation)
+		err = p.forwardSwitchover(t, s, mode, operation)
 	}
 	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
 	isWithdrawn := func() bool {
 		hasReconnected := p.session != s && p.machine.IsInSync() // A primary with a pending handover cannot.
-		return !hasSwitched() && (hasReconnected || hasStoppedGuests && p.machine.GetState().Pending == membership.NoSwap)
+		return !hasSwitched() && (hasReconnected || hasBegun && p.machine.GetState().Pending == membership.NoSwap)
 	}
 	if err == nil {
 		p.waitFor(t, commandTimeout, func() bool { return isWithdrawn() || hasSwitched() && p.machine.IsInSync() && !p.exporter.IsApplying() })
 	}
 	switch {
 	case err != nil || hasSwitched():
-	case isWithdrawn() || hasStoppedGuests && p.machine.WithdrawUnsentSwap():
+	case isWithdrawn() || hasBegun && p.machine.WithdrawUnsentSwap():
 		err = errors.New("the witness did not record the switchover, so the roles stay: see `twindisk status`")
 	default:
 		err = errors.New("the witness did not record the switchover, which is past cancelling and may still take effect: see `twindisk status`")
 	}
-	if err != nil && hasStoppedGuests && p.machine.IsPrimary() && !hasSwitched() {
+	if err != nil && hasBegun && mode == admin.RestartVMs && p.machine.IsPrimary() && !hasSwitched() {
 		_ = t.Offload(func() error { p.options.Frontend.StartGuests(); return nil })
 	}
 	return err
@@ -78,7 +90,10 @@ func (p *Pair) canRecordHandover(s *session) bool {
 	return p.machine.IsWitnessReachable() && p.machine.IsConfirmed() && !p.isWitnessReadOnly() && !s.GetPeerHealth().LacksWitness
 }
 
-func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (hasStoppedGuests bool, err error) {
+// handOver reports whether it has come as far as stopping the VMs, if mode asks for that.
+func (p *Pair) handOver(
+	t *task.Task, s *session, mode admin.SwitchoverMode, operation admin.Operation,
+) (hasBegun bool, err error) {
 	p.isSwitching = true
 	defer func() {
 		p.isSwitching, p.isPaused = false, p.stopping
@@ -96,18 +111,21 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 	if err := operation.Err(); err != nil {
 		return false, err
 	}
-	if err := t.Offload(p.options.Frontend.StopGuests); err != nil {
-		return true, fmt.Errorf("stop the VMs: %w", err)
-	}
-	if _, err := checkImagesProcedure.Call(t, s.Connection, peer.Empty{}); err != nil { // The VMs may have taken long to stop.
-		return true, err
+	if mode == admin.RestartVMs {
+		if err := t.Offload(p.options.Frontend.StopGuests); err != nil {
+			return true, fmt.Errorf("stop the VMs: %w", err)
+		}
+		// The VMs may have taken long to stop.
+		if _, err := checkImagesProcedure.Call(t, s.Connection, peer.Empty{}); err != nil {
+			return true, err
+		}
 	}
 	// A refusal would now restart the VMs in vain, so the requests and the sync may each take as long as a working disk may.
 	if err := p.quiesce(t, s, drainTimeout+2*p.options.DiskTimeout); err != nil {
 		return true, err
 	}
 	if err := operation.Err(); err != nil {
-		return true, fmt.Errorf("%w, so the roles stay, and the VMs start again", err)
+		return true, fmt.Errorf("%w, so the roles stay, and any stopped VM starts again", err)
 	}
 	if s.Err() != nil || !p.machine.IsInSync() || !p.canRecordHandover(s) {
 		return true, errors.New("the pair left the in-sync state, or lost the witness, during the switchover")

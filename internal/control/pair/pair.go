@@ -82,6 +82,8 @@ type Options struct {
 	// BeginContentChange, unless it is nil, precedes an accepted loss in the volume with name, or in all if that is
 	// empty. Unless it fails, end follows the change.
 	BeginContentChange func(t *task.Task, name string) (end func(), err error)
+	// DoVMsFollowRole, unless it is nil, reports that this node's hooks stop its VMs at a demotion. It must not block.
+	DoVMsFollowRole func() bool
 	// Host may be nil.
 	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/storage/metadata"
 )
@@ -19,7 +20,7 @@ var (
 
 // These procedures forward an operator's command to the primary.
 var (
-	switchoverProcedure = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.switchover"}
+	switchoverProcedure = peer.Procedure[admin.SwitchoverMode, peer.Empty]{Name: "pair.switchover"}
 )
 
 type checkpointRequest struct {

@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
-	"twindisk/internal/base/eventloop"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/export"
 	"twindisk/internal/daemon/config"
@@ -21,17 +18,10 @@ import (
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/congestion"
 	"twindisk/internal/serve/fdstore"
-	"twindisk/internal/serve/forward"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/snapshot"
 	"twindisk/internal/serve/vmstate"
 )
-
-// detachGrace lets a client that has just disconnected finish its requests before its volume counts as attached.
-const detachGrace = 500 * time.Millisecond
-
-// listenRetryInterval separates the attempts to create a volume's sockets.
-const listenRetryInterval = time.Second
 
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
@@ -51,11 +41,18 @@ type frontend struct {
 
 	snapshots *snapshot.Manager
 
+	// applyMutex is held while servers are opened or closed.
+	applyMutex sync.Mutex
+	// announcement lists the volumes of a peer that is the primary. It is nil if none has been since the last promotion.
+	announcement atomic.Pointer[[]export.Description]
+
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
 	exports     export.Set
 	servers     map[string]*volumeServer
 	isSuspended bool
+	// hasStoppedGuests lasts from StopGuests until the demotion, or StartGuests.
+	hasStoppedGuests bool
 	// cancelGuestWatch is nil before the first promotion.
 	cancelGuestWatch context.CancelFunc
 }
@@ -74,134 +71,14 @@ func openFrontend(settings *config.Node, polling *pollingSelector, volatile stor
 	return f, nil
 }
 
-// ApplyExports implements export.Frontend.
-func (f *frontend) ApplyExports(set export.Set) {
-	f.polling.setSecondary(set.IsSecondary)
-	previous, obsolete := f.replaceExports(set)
-	if set.IsSecondary && !previous.IsSecondary {
-		f.logger.Info("this node is the secondary")
-		f.hooks.NotifyDemoted(set.Term)
-	}
-	if !set.HasSamePromotion(previous) || set.IsSecondary {
-		f.tokens.demote(set.IsSecondary)
-	}
-	var closing sync.WaitGroup
-	for _, server := range obsolete {
-		closing.Go(server.close)
-	}
-	closing.Wait()
-	if set.IsSecondary {
-		for _, name := range f.connections.ListNames() {
-			if !strings.HasPrefix(name, vmstate.StorePrefix) { // QEMU never reconnects to that socket.
-				f.connections.Disconnect(name)
-			}
-		}
-	}
-	f.openServers()
-	if set.PromotionTerm != 0 && !set.HasSamePromotion(previous) {
-		f.logger.Info("this node serves as the primary", "promotion_term", set.PromotionTerm)
-		f.stopStaleGuests()
-		f.StartGuests()
-	}
-}
-
-// replaceExports returns the previous set, and the servers that the caller must close.
-func (f *frontend) replaceExports(set export.Set) (previous export.Set, obsolete []*volumeServer) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	previous, f.exports = f.exports, set
-	if !set.HasSamePromotion(previous) {
-		f.stopWatchingGuestsLocked()
-	}
-	for name, server := range f.servers {
-		if !set.HasSamePromotion(previous) || !slices.ContainsFunc(set.Volumes, func(volume export.Volume) bool { return volume.Device == server.volume.Device }) {
-			obsolete = append(obsolete, server)
-			delete(f.servers, name)
-		}
-	}
-	return previous, obsolete
-}
-
-func (f *frontend) openServers() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	var added []*volumeServer
-	for _, volume := range f.exports.Volumes {
-		if server := f.servers[volume.Name]; server != nil {
-			server.router.SetSize(volume.Size)
-			if server.volume.Size != volume.Size && server.vhost != nil {
-				server.vhost.NotifyResize()
-			}
-			if server.volume.Limits != volume.Limits {
-				server.setLimits(volume.Limits)
-			}
-			server.volume = volume
-		} else if !f.isSuspended {
-			f.servers[volume.Name] = f.newServer(volume)
-			added = append(added, f.servers[volume.Name])
-		}
-	}
-	f.exportServersLocked()
-	for _, server := range added {
-		logger := f.logger.With("volume", server.volume.Name)
-		f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
-		if err := f.createSocketsLocked(server, logger); err != nil {
-			logger.Error("cannot create the sockets of a volume, and will retry", "error", err)
-		}
-	}
-}
-
-func (f *frontend) exportServersLocked() {
-	if f.exports.PromotionTerm == 0 {
-		return
-	}
-	var exports []forward.Export
-	for _, server := range f.servers {
-		exports = append(exports, forward.Export{ID: server.volume.ID, Device: server.backend, Store: server.volume.Store})
-	}
-	f.tokens.setExports(exports)
-}
-
-func (f *frontend) newServer(volume export.Volume) *volumeServer {
-	logger := f.logger.With("volume", volume.Name)
-	server := &volumeServer{volume: volume, id: volume.ID, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder, tokens: &f.tokens}
-	server.removeSnapshots = func() { f.snapshots.RemoveVolume(volume.Name) }
-	server.registry = attachment.Open(attachment.Options{
-		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
-		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: logger,
-	})
-	server.backend = congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain)
-	server.router = f.tokens.addVolume(volume)
-	server.wrapDevice(server.router)
-	return server
-}
-
-// createSocketsLocked repeats a failed attempt in the background, for as long as server is exported.
-func (f *frontend) createSocketsLocked(server *volumeServer, logger *slog.Logger) error {
-	name := server.volume.Name
-	err := server.createSockets(f, logger)
-	if err != nil {
-		time.AfterFunc(listenRetryInterval, func() {
-			f.mutex.Lock()
-			defer f.mutex.Unlock()
-			if f.servers[name] == server && !f.isSuspended && f.createSocketsLocked(server, logger) == nil {
-				logger.Info("created the sockets of the volume")
-			}
-		})
-	}
-	return err
-}
-
 // findServer returns the server of the volume with name, if a client may attach to it now.
 // Only the importer may attach to a volume whose import is unfinished, and to no other.
 func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
-	case f.exports.IsSecondary:
-		return nil, fmt.Errorf("node %s is the secondary", f.config.Node)
-	case f.exports.PromotionTerm == 0 || f.isSuspended:
-		return nil, fmt.Errorf("node %s is not serving", f.config.Node)
+	case f.exports.PromotionTerm == 0 && f.servers[name] == nil || f.isSuspended:
+		return nil, f.describeRoleLocked()
 	case f.servers[name] == nil:
 		return nil, nbd.UnknownExportError(fmt.Sprintf("volume %.60q does not exist", name))
 	case !isImporter && f.isImportingLocked(name):
@@ -212,62 +89,30 @@ func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, erro
 	return f.servers[name], nil
 }
 
-func (f *frontend) isImportingLocked(name string) bool {
-	return f.servers[name].volume.IsImporting
-}
-
-// RemoveExport implements export.Frontend.
-func (f *frontend) RemoveExport(name string) error {
-	f.mutex.Lock()
-	server := f.servers[name]
-	f.mutex.Unlock()
-	if server == nil {
-		registry := f.loadRegistry(name)
-		defer registry.Close()
-		return registry.CloseForDeletion()
-	}
-	for deadline := time.Now().Add(detachGrace); server.registry.IsAttached() && time.Now().Before(deadline); {
-		time.Sleep(detachGrace / 50)
-	}
-	if err := server.registry.CloseForDeletion(); err != nil {
-		return err
-	}
-	f.mutex.Lock()
-	delete(f.servers, name)
-	f.mutex.Unlock()
-	server.close()
+// checkPrimary fails unless this node has the volumes' backends.
+func (f *frontend) checkPrimary() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.exportServersLocked()
-	return nil
+	if f.exports.PromotionTerm != 0 {
+		return nil
+	}
+	return f.describeRoleLocked()
+}
+
+func (f *frontend) describeRoleLocked() error {
+	if f.exports.IsSecondary {
+		return fmt.Errorf("node %s is the secondary", f.config.Node)
+	}
+	return fmt.Errorf("node %s is not serving", f.config.Node)
+}
+
+func (f *frontend) isImportingLocked(name string) bool {
+	return f.servers[name].volume.IsImporting
 }
 
 // loadRegistry returns the attachments of a volume without a server, such as an offline one, whose VM outlasts a daemon restart.
 func (f *frontend) loadRegistry(name string) *attachment.Registry {
 	return attachment.Load(attachment.Options{Name: name, Volatile: f.volatile, Logger: f.logger.With("volume", name)})
-}
-
-// StopGuests implements pair.Frontend.
-func (f *frontend) StopGuests() error {
-	f.mutex.Lock()
-	term := f.exports.Term
-	f.stopWatchingGuestsLocked()
-	for _, server := range f.servers {
-		server.registry.SetExpectsRestart(len(f.config.OnDemote) > 0)
-	}
-	f.mutex.Unlock()
-	return f.hooks.StopGuests(term)
-}
-
-// StartGuests implements pair.Frontend.
-func (f *frontend) StartGuests() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.exports.PromotionTerm == 0 {
-		return
-	}
-	f.hooks.NotifyPromoted(f.exports.Term, f.getPromotionOffStateLocked())
-	f.watchStoppingGuestsLocked()
 }
 
 // ReportDivergences implements pair.Frontend.
@@ -297,7 +142,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 			volume.VhostSocket = f.config.VhostSocketPath(volume.QualifiedName)
 		}
 		if server := f.servers[volume.Name]; server != nil {
-			volume.Attached = server.registry.IsAttached()
+			volume.Attached = server.isAttached()
 			if server.vhost == nil {
 				status.AddVMProblem(fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
 			} else if server.vhost.HasDeadDisk() {

@@ -127,7 +127,7 @@ func (n *node) start(ctx context.Context) error {
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
 	n.service = &service{space: space, frontend: n.frontend, certificates: certificates}
-	if n.service.pair, err = n.frontend.tokens.newPair(options, n.config.VolatileDirectory()); err != nil {
+	if n.service.pair, err = n.frontend.newPair(options); err != nil {
 		return err
 	}
 	if err := n.frontend.listenForVMState(); err != nil {

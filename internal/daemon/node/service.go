@@ -144,8 +144,10 @@ func (s *service) Acknowledge(ctx context.Context) error {
 	return s.runCommand(ctx, nil, func(t *task.Task, _ admin.Operation) error { return s.pair.Acknowledge(t) })
 }
 
-func (s *service) Switchover(ctx context.Context) error {
-	return s.runCommand(ctx, nil, s.pair.Switchover)
+func (s *service) Switchover(ctx context.Context, mode admin.SwitchoverMode) error {
+	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error {
+		return s.pair.ExchangeRoles(t, mode, operation)
+	})
 }
 
 func (s *service) ForcePromote(ctx context.Context) error {

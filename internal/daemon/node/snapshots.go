@@ -11,6 +11,9 @@ import (
 )
 
 func (s *service) CreateSnapshots(ctx context.Context, spec admin.SnapshotSpec) ([]admin.Snapshot, error) {
+	if err := s.frontend.checkPrimary(); err != nil {
+		return nil, err
+	}
 	for _, name := range spec.Volumes {
 		if _, err := s.frontend.findServer(name, false); err != nil {
 			return nil, err
@@ -25,6 +28,9 @@ func (s *service) DeleteSnapshots(_ context.Context, spec admin.SnapshotSpec) ([
 
 // openSnapshot returns a read-only export, whose client does not count as attached to the volume.
 func (f *frontend) openSnapshot(target nbdTarget, isQuery bool) (nbd.Export, error) {
+	if err := f.checkPrimary(); err != nil {
+		return nbd.Export{}, err
+	}
 	opened, err := f.snapshots.Open(target.volumeName, target.snapshotName)
 	if err != nil {
 		return nbd.Export{}, nbd.UnknownExportError(err.Error())

@@ -16,16 +16,15 @@ import (
 	"twindisk/internal/serve/token"
 )
 
-// routerPoolSize serves the requests that are in flight at a role change. No client outlives that, so none follows.
-const routerPoolSize = 8 << 20
-
 // tokens gives the front ends' goroutines access to the tokens, which belong to the control loop.
 type tokens struct {
 	pair     *pair.Pair
 	endpoint *forward.Endpoint
 	registry *holder.Registry
-	host     processHost
-	volumes  map[uint64]routedVolume
+	// supervisor is nil until the control loop has started it.
+	supervisor *holder.Supervisor
+	host       processHost
+	volumes    map[uint64]routedVolume
 }
 
 type routedVolume struct {
@@ -36,8 +35,9 @@ type routedVolume struct {
 }
 
 // newPair returns the pair of options, which shares its network and its control loop with the tokens.
-func (k *tokens) newPair(options pair.Options, volatileDirectory string) (*pair.Pair, error) {
-	pool, err := bufferpool.New(routerPoolSize)
+func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
+	k := &f.tokens
+	pool, err := bufferpool.New(int64(f.config.BufferPoolSize)) // It takes memory only as it is used.
 	if err != nil {
 		return nil, err
 	}
@@ -46,13 +46,14 @@ func (k *tokens) newPair(options pair.Options, volatileDirectory string) (*pair.
 	k.endpoint = forward.NewEndpoint(forward.Options{
 		Options: token.Options{
 			Self: options.Self, Scheduler: scheduler, TakeoverTimeout: options.TakeoverTimeout, Logger: options.Logger,
-			IsServing: func() bool { return k.pair.IsServing() }, ClientsFollowRole: true,
+			IsServing: func() bool { return k.pair.IsServing() }, DoClientsFollowRole: f.doVMsFollowRole,
 		},
 		NewExecutor: options.NewExecutor, Network: options.Network, Pool: pool, PeerTimeout: options.PeerTimeout,
-		AreGuestsSuspended: func() bool { return false },
+		IOHoldTimeout: options.IOHoldTimeout, AreGuestsSuspended: f.areGuestsSuspended,
+		OnAnnouncement: f.handleAnnouncement,
 	})
 	k.registry, err = holder.Open(holder.Options{
-		Scheduler: scheduler, Primary: k.endpoint, Host: k.host, Volatile: options.Volatile, Random: rand.Reader,
+		Scheduler: scheduler, Primary: k.endpoint, Host: f.newHolderHost(), Volatile: options.Volatile, Random: rand.Reader,
 		PeerTimeout: options.PeerTimeout, IOHoldTimeout: options.IOHoldTimeout, CheckInterval: time.Minute,
 		Logger: options.Logger,
 	})
@@ -60,12 +61,12 @@ func (k *tokens) newPair(options pair.Options, volatileDirectory string) (*pair.
 		return nil, err
 	}
 	if k.registry.IsNew() {
-		k.registry.ImportVMs(listStartedVMs(volatileDirectory))
+		k.registry.ImportVMs(listStartedVMs(f.config.VolatileDirectory()))
 	}
 	options.Network, options.OnPeerContact = k.endpoint.WrapNetwork(), k.endpoint.RecordPeerContact
-	options.BeginContentChange = k.beginContentChange
+	options.BeginContentChange, options.DoVMsFollowRole = k.beginContentChange, f.doVMsFollowRole
 	k.pair = pair.New(options)
-	scheduler.Post(func() { holder.StartSupervisor(k.registry) })
+	scheduler.Post(func() { k.supervisor = holder.StartSupervisor(k.registry) })
 	return k.pair, nil
 }
 
@@ -103,38 +104,41 @@ func (k *tokens) call(body func(t *task.Task)) {
 	})
 }
 
-func (k *tokens) addVolume(volume export.Volume) (router *forward.Router) {
+func (k *tokens) addVolume(volume export.Description) (routed routedVolume) {
 	k.call(func(*task.Task) {
-		routed, isKnown := k.volumes[volume.ID]
-		if !isKnown {
-			routed = routedVolume{name: volume.Name, loop: k.pair.AcquireVolumeLoop(volume.ID)}
-			routed.router, routed.gate = k.endpoint.AddVolume(volume.ID, routed.loop)
-			k.volumes[volume.ID] = routed
-		}
-		router = routed.router
+		routed = routedVolume{name: volume.Name, loop: k.pair.AcquireVolumeLoop(volume.ID)}
+		routed.router, routed.gate = k.endpoint.AddVolume(volume.ID, routed.loop)
+		k.volumes[volume.ID] = routed
 	})
-	router.SetSize(volume.Size)
-	return router
+	routed.router.SetSize(volume.Size)
+	return routed
 }
 
-// setExports also forgets the other volumes, whose servers are closed.
-func (k *tokens) setExports(exports []forward.Export) {
-	k.call(func(t *task.Task) {
+// removeVolume follows the close of the volume's server.
+func (k *tokens) removeVolume(id uint64) {
+	k.call(func(*task.Task) {
+		k.endpoint.RemoveVolume(id)
+		k.pair.ReleaseVolumeLoop(id)
+		delete(k.volumes, id)
+	})
+}
+
+func (k *tokens) setExports(exports []forward.Export, descriptions []export.Description) error {
+	return k.run(context.Background(), func(t *task.Task) error {
 		k.endpoint.SetExports(t, exports)
-		for id := range k.volumes {
-			if !slices.ContainsFunc(exports, func(exported forward.Export) bool { return exported.ID == id }) {
-				k.endpoint.RemoveVolume(id)
-				k.pair.ReleaseVolumeLoop(id)
-				delete(k.volumes, id)
-			}
-		}
+		return k.endpoint.Announce(descriptions)
 	})
 }
 
-// demote keeps the clients' tokens unless isSecondary, so that the next daemon can serve them.
-func (k *tokens) demote(isSecondary bool) {
+func (k *tokens) isUsedByPeer(volumeID uint64) (isUsed bool) {
+	k.call(func(*task.Task) { isUsed = k.endpoint.IsUsedByPeer(volumeID) })
+	return isUsed
+}
+
+// demote ends this node's promotion, if it has one.
+func (k *tokens) demote(fencesClients bool) {
 	k.call(func(t *task.Task) {
-		if isSecondary {
+		if fencesClients {
 			k.registry.FenceClients()
 		}
 		k.endpoint.Demote(t)

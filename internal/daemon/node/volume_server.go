@@ -23,14 +23,16 @@ import (
 // volumeServer serves one volume over both protocols.
 type volumeServer struct {
 	// volume is guarded by the mutex of the frontend.
-	volume export.Volume
+	volume export.Description
 	loop   *eventloop.Loop
-	// id is that of volume, for any goroutine.
-	id uint64
-	// backend lies beneath the volume's token.Gate, and router above it.
-	backend block.Device
-	router  *forward.Router
-	tokens  *tokens
+	// id and name are those of volume, for any goroutine.
+	id   uint64
+	name string
+	// backend leads from the volume's token.Gate to replica. Both are nil unless this node is the primary.
+	// The frontend's applyMutex guards them.
+	backend, replica block.Device
+	router           *forward.Router
+	tokens           *tokens
 	// allowsRestore means that the next client that asks for a token needs no save ID.
 	allowsRestore atomic.Bool
 	// device is what the front ends use. It counts their requests, and passes them through throttle.
@@ -39,8 +41,8 @@ type volumeServer struct {
 	recorder *metrics.Recorder
 	registry *attachment.Registry
 	barrier  drain.Barrier
-	// removeSnapshots deletes the volume's snapshots, and waits for their clients.
-	removeSnapshots func()
+	// snapshotRemovals waits for the requests and the clients of former backends' snapshots.
+	snapshotRemovals sync.WaitGroup
 	// vhost is nil while its sockets cannot be created. It is guarded like volume.
 	vhost *vhostuser.Server
 	// nbdListener is the volume's own NBD socket. It is nil while vhost is, or if its path is too long.
@@ -53,6 +55,22 @@ func (s *volumeServer) wrapDevice(backend block.Device) {
 	s.setLimits(s.volume.Limits)
 	s.device = s.recorder.AddMeter(s.volume.Name, s.loop, s.throttle)
 	s.device.SetWriteCount(s.registry.GetWriteCount())
+}
+
+func (s *volumeServer) setDescription(volume export.Description) {
+	s.router.SetSize(volume.Size)
+	if s.volume.Size != volume.Size && s.vhost != nil {
+		s.vhost.NotifyResize()
+	}
+	if s.volume.Limits != volume.Limits {
+		s.setLimits(volume.Limits)
+	}
+	s.volume = volume
+}
+
+// isAttached includes the other node's clients, if this one is the primary.
+func (s *volumeServer) isAttached() bool {
+	return s.registry.IsAttached() || s.tokens.isUsedByPeer(s.id)
 }
 
 func (s *volumeServer) setLimits(limits admin.Limits) {
@@ -127,12 +145,15 @@ func (s *volumeServer) openNBD(client attachment.Client, uri block.Token, isQuer
 func (s *volumeServer) close() {
 	s.closeNBDSocket()
 	s.registry.CancelSessions()
-	var removal sync.WaitGroup
-	removal.Go(s.removeSnapshots)
-	defer removal.Wait()
+	if s.vhost != nil {
+		s.vhost.Suspend() // The guest must not see the errors of the aborted requests.
+	}
+	s.router.Abort()
 	if s.vhost != nil {
 		s.vhost.Close()
 	}
 	s.registry.Close()
+	s.snapshotRemovals.Wait()
 	s.recorder.RemoveMeter(s.device)
+	s.tokens.removeVolume(s.id)
 }

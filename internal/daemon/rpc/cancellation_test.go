@@ -56,7 +56,7 @@ func TestCloseAbandonsCallThatDoesNotEnd(t *testing.T) {
 		<-t.Context().Done()
 		return errors.New("the test has ended")
 	})
-	go func() { result <- client.Switchover(t.Context()) }()
+	go func() { result <- client.Switchover(t.Context(), admin.RestartVMs) }()
 	<-started
 	require.NoError(t, server.Close())
 	require.ErrorContains(t, <-result, "may or may not have taken effect")

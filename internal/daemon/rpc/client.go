@@ -147,8 +147,8 @@ func (c *Client) ExpectVMStop(ctx context.Context) error {
 }
 
 // Switchover implements admin.Service.
-func (c *Client) Switchover(ctx context.Context) error {
-	return c.call(ctx, methodSwitchover, empty{}, nil, &empty{})
+func (c *Client) Switchover(ctx context.Context, mode admin.SwitchoverMode) error {
+	return c.call(ctx, methodSwitchover, switchoverArguments{mode}, nil, &empty{})
 }
 
 // ForcePromote implements admin.Service.

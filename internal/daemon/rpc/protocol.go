@@ -74,3 +74,7 @@ type nameArguments struct {
 }
 
 type progressFunc = func(admin.Progress)
+
+type switchoverArguments struct {
+	Mode admin.SwitchoverMode `json:"mode,omitzero"`
+}

@@ -35,7 +35,7 @@ func TestSocketIsPrivateAndExclusive(t *testing.T) {
 
 func TestServiceErrorKeepsItsText(t *testing.T) {
 	_, client := startServer(t, func(context.Context, string, progressFunc) error { return errors.New("not in sync") })
-	require.EqualError(t, client.Switchover(t.Context()), "not in sync")
+	require.EqualError(t, client.Switchover(t.Context(), admin.RestartVMs), "not in sync")
 }
 
 func TestProgressAndCancellation(t *testing.T) {
@@ -63,11 +63,11 @@ func TestCloseEndsRunningCalls(t *testing.T) {
 		<-ctx.Done()
 		return ctx.Err()
 	})
-	go func() { result <- client.Switchover(t.Context()) }()
+	go func() { result <- client.Switchover(t.Context(), admin.RestartVMs) }()
 	<-started
 	require.NoError(t, server.Close())
 	require.ErrorContains(t, <-result, "shutting down")
-	require.ErrorIs(t, client.Switchover(t.Context()), ErrNotRunning)
+	require.ErrorIs(t, client.Switchover(t.Context(), admin.RestartVMs), ErrNotRunning)
 }
 
 func TestLongCallOutlastsIdleTimeout(t *testing.T) {
@@ -76,7 +76,7 @@ func TestLongCallOutlastsIdleTimeout(t *testing.T) {
 		time.Sleep(idleTimeout + time.Second)
 		return ctx.Err()
 	})
-	require.NoError(t, client.Switchover(t.Context()))
+	require.NoError(t, client.Switchover(t.Context(), admin.RestartVMs))
 }
 
 func TestStoppedNodeIsUnresponsive(t *testing.T) {

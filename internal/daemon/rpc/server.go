@@ -115,10 +115,12 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	addMethod(r, methodStartVM, func(ctx context.Context, vm nameArguments, _ progressFunc) (string, error) {
 		return service.StartVM(ctx, vm.Name)
 	})
+	addMethod(r, methodSwitchover, func(ctx context.Context, given switchoverArguments, _ progressFunc) (empty, error) {
+		return empty{}, service.Switchover(ctx, given.Mode)
+	})
 	for method, action := range map[string]func(context.Context) error{
 		methodAcknowledge:        service.Acknowledge,
 		methodExpectVMStop:       service.ExpectVMStop,
-		methodSwitchover:         service.Switchover,
 		methodForcePromote:       service.ForcePromote,
 		methodDiscardLocalWrites: service.DiscardLocalWrites,
 		methodConfirmPair:        service.ConfirmPair,

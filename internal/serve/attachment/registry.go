@@ -39,8 +39,10 @@ type Options struct {
 	// IsNameReused means that a deleted volume had this Name.
 	IsNameReused bool
 	// Term is the term in which this node became the volume's host. A daemon restart must not change it.
-	Term     uint64
-	Volatile store.VolatileStore
+	Term uint64
+	// KeepsTerm replaces PairID and Term by the recorded ones, for clients that outlast role changes.
+	KeepsTerm bool
+	Volatile  store.VolatileStore
 	// VolatileDirectory is the directory of Volatile, which also holds the stop request and the list of users.
 	VolatileDirectory string
 	Logger            *slog.Logger
@@ -122,6 +124,9 @@ func Open(options Options) *Registry {
 }
 
 func (r *Registry) resumeRecord() {
+	if r.options.KeepsTerm {
+		r.options.PairID, r.options.Term = r.record.PairID, r.record.Generation.Term
+	}
 	options := r.options
 	r.importOwner()
 	if r.writeCountRegion == nil && r.record.DetachedOwner != nil { // The next daemon would not see this one's writes.

@@ -16,6 +16,7 @@ import (
 var (
 	errPrimarySilent = errors.New("the peer has not announced itself as the primary within peer_timeout")
 	errPromoted      = errors.New("this node is the primary")
+	errAborted       = errors.New("a volume with unanswered requests is no longer served")
 )
 
 // client is the end of a lane on the node that is not the primary. It runs on the lane's loop.
@@ -101,6 +102,25 @@ func (c *client) tick() {
 	if c.options.AreGuestsSuspended() {
 		c.heldSince = c.executor.Now()
 	}
+	c.returnAborted()
+}
+
+// returnAborted gives back the operations of aborted Routers, and sends the others.
+func (c *client) returnAborted() {
+	for _, op := range c.sent {
+		if op.router.isAborted.Load() {
+			c.closeConnection(errAborted)
+			break
+		}
+	}
+	for range c.unsent.Len() {
+		if op := c.unsent.Pop(); op.router.isAborted.Load() {
+			op.Err = block.ErrUnavailable
+			op.router.inbox.send(op)
+		} else {
+			c.unsent.Push(op)
+		}
+	}
 	c.sendOperations()
 }
 
@@ -185,9 +205,7 @@ func (c *client) sendCall(call []byte, done func(reply []byte, err error)) {
 func (c *client) getPayloadBuffer(h *header) (buffer []byte, isReady bool, err error) {
 	op := c.sent[h.id]
 	switch {
-	case h.frameType == frameReady:
-		return nil, true, nil
-	case h.frameType == frameReply && c.calls[h.id] != nil:
+	case h.frameType == frameReady, h.frameType == frameReply && c.calls[h.id] != nil:
 		return make([]byte, h.payloadLength), true, nil
 	case h.frameType != frameResult || op == nil:
 		return nil, false, h.newError("unexpected")
@@ -207,6 +225,9 @@ func (c *client) handleFrame(h *header, payload []byte) error {
 	case frameReady:
 		c.isReady, c.redialDelay = true, 0
 		c.onContact()
+		if len(payload) > 0 {
+			c.options.OnAnnouncement(payload)
+		}
 	case frameReply:
 		c.calls[h.id](payload, statusErrors[h.status])
 		delete(c.calls, h.id)

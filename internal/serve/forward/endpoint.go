@@ -47,6 +47,8 @@ type Options struct {
 	IOHoldTimeout time.Duration
 	// AreGuestsSuspended runs on the loops of the lanes.
 	AreGuestsSuspended func() bool
+	// OnAnnouncement gets the primary's argument of Announce, also on each new connection. It must not block.
+	OnAnnouncement func(announcement []byte)
 }
 
 func (o *Options) getTickInterval() time.Duration { return o.PeerTimeout / 5 }
@@ -95,8 +97,9 @@ func (e *Endpoint) AddVolume(id uint64, scheduler *task.Scheduler) (*Router, *to
 	return e.routers[id], gate
 }
 
-// RemoveVolume forgets a volume that is not exported, and whose Router has no requests.
+// RemoveVolume unexports and forgets a volume whose Router has no requests.
 func (e *Endpoint) RemoveVolume(id uint64) {
+	e.arbiter.RemoveVolume(id)
 	delete(e.routers, id)
 	l := e.getLane(id)
 	l.Post(func() { delete(l.server.volumes, id) })
@@ -126,6 +129,19 @@ func (e *Endpoint) SetExports(t *task.Task, exports []Export) {
 		l.Post(l.server.enable)
 	}
 }
+
+// Announce sends announcement to the peer, which thereby learns of the volumes without a disk of its own.
+// It holds until the next call, or Demote.
+func (e *Endpoint) Announce(announcement any) error {
+	encoded, err := encodeMessage(announcement)
+	if err == nil {
+		e.lanes[0].Post(func() { e.lanes[0].server.setAnnouncement(encoded) })
+	}
+	return err
+}
+
+// IsUsedByPeer reports that this node is the primary, and that a client of the other node has the volume with id.
+func (e *Endpoint) IsUsedByPeer(id uint64) bool { return e.arbiter.IsUsedByPeer(id) }
 
 // Demote ends this node's promotion, if it has one. It does not wait for the started requests.
 func (e *Endpoint) Demote(t *task.Task) {

@@ -27,7 +27,7 @@ type frameType uint8
 
 const (
 	// frameReady says that the sender is the primary, and has closed the lane's earlier connections.
-	// It is repeated as a heartbeat.
+	// It is repeated as a heartbeat. Its payload, if it has one, is an announcement.
 	frameReady frameType = iota + 1
 	// frameRequest is a block.Request, with the data of a write.
 	frameRequest
@@ -136,11 +136,9 @@ func (h *header) isWellFormed() bool {
 		return false
 	}
 	switch h.frameType {
-	case frameReady:
-		return h.payloadLength == 0
 	case frameRequest:
 		return h.isValidRequest()
-	case frameCall, frameResult, frameReply:
+	case frameReady, frameCall, frameResult, frameReply:
 		return h.status == 0 || h.payloadLength == 0
 	}
 	return false

@@ -29,6 +29,8 @@ type Router struct {
 	gate     *token.Gate
 	volumeID uint64
 	size     atomic.Int64
+	// isAborted means that no request is started any more.
+	isAborted atomic.Bool
 	// isLocal means that this node is the primary.
 	isLocal bool
 	// isDelayed keeps a drain from ending before resendDelay has elapsed.
@@ -44,13 +46,14 @@ type Router struct {
 	operations eventloop.Recycler[operation]
 	feeder     feeder
 	account    *bufferpool.Account
-	// outbox leads to the client, and inbox back.
-	outbox, inbox *mailbox
+	client     *client
+	// inbox leads back from client.
+	inbox *mailbox
 }
 
 func (e *Endpoint) newRouter(volumeID uint64, executor eventloop.Executor, gate *token.Gate) *Router {
 	r := &Router{executor: executor, gate: gate, volumeID: volumeID, isLocal: e.isPrimary}
-	r.outbox = e.getLane(volumeID).client.inbox
+	r.client = e.getLane(volumeID).client
 	r.operations.Initialize(executor, &e.operations)
 	r.account = e.options.Pool.NewAccount(executor)
 	r.feeder = feeder{executor: executor, gate: gate, onResult: r.handleResult}
@@ -68,6 +71,13 @@ func (r *Router) Size() int64 { return r.size.Load() }
 
 // SetSize follows a resize, once the primary exports the new size. Any goroutine may call it.
 func (r *Router) SetSize(size int64) { r.size.Store(size) }
+
+// Abort fails each request that would be forwarded or repeated with block.ErrUnavailable. It lets the front ends
+// close while there is no primary. Any goroutine may call it.
+func (r *Router) Abort() {
+	r.isAborted.Store(true)
+	r.client.executor.Post(r.client.returnAborted)
+}
 
 // Admit implements block.Device.
 func (r *Router) Admit(request *block.Request) bool {
@@ -199,10 +209,14 @@ func (r *Router) advance() {
 	}
 	for !r.isDraining && r.unsent.Len() > 0 {
 		r.startedCount++
-		if r.isLocal {
-			r.feeder.push(r.unsent.Pop())
-		} else {
-			r.outbox.send(r.unsent.Pop())
+		switch op := r.unsent.Pop(); {
+		case r.isAborted.Load():
+			op.Err = block.ErrUnavailable
+			r.inbox.send(op)
+		case r.isLocal:
+			r.feeder.push(op)
+		default:
+			r.client.inbox.send(op)
 		}
 	}
 	for !r.hasBacklog() && len(r.waiting) > 0 {

@@ -36,6 +36,8 @@ type server struct {
 	// While isEnabled is false, connection waits unanswered for this node's promotion.
 	isEnabled  bool
 	connection *connection
+	// announcement is the latest of this promotion, and unsentAnnouncement is that until connection has had it.
+	announcement, unsentAnnouncement []byte
 	// incoming is the operation whose payload is awaited.
 	incoming *operation
 	results  fifo.Queue[*operation]
@@ -66,18 +68,24 @@ func (s *server) enable() {
 
 func (s *server) disable() {
 	s.closeConnection(errDemoted)
-	s.isEnabled = false
+	s.isEnabled, s.announcement = false, nil
+}
+
+func (s *server) setAnnouncement(announcement []byte) {
+	s.announcement, s.unsentAnnouncement = announcement, announcement
+	s.announceReady()
 }
 
 func (s *server) acceptConnection(accepted transport.Connection) {
 	s.closeConnection(errReplaced)
-	s.connection = openConnection(s.executor, accepted, s.handleReady)
+	s.connection, s.unsentAnnouncement = openConnection(s.executor, accepted, s.handleReady), s.announcement
 	s.announceReady()
 }
 
 func (s *server) announceReady() {
 	if s.isEnabled && s.connection != nil && !s.connection.stream.IsCongested() {
-		s.connection.sendFrame(header{frameType: frameReady}, nil)
+		s.connection.sendFrame(header{frameType: frameReady}, s.unsentAnnouncement)
+		s.unsentAnnouncement = nil
 	}
 }
 

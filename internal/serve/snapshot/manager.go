@@ -76,8 +76,8 @@ func (m *Manager) AddVolume(name string, executor eventloop.Executor, volume blo
 	return m.devices[name]
 }
 
-// RemoveVolume deletes the snapshots of a volume that was added, and waits for their requests and their clients.
-func (m *Manager) RemoveVolume(name string) {
+// RemoveVolume deletes the snapshots of a volume that was added. wait returns once their requests and clients have ended.
+func (m *Manager) RemoveVolume(name string) (wait func()) {
 	idle := make(chan struct{})
 	m.mutex.Lock()
 	device := m.devices[name]
@@ -87,8 +87,10 @@ func (m *Manager) RemoveVolume(name string) {
 	}
 	device.executor.Post(func() { device.notifyIdle(func() { close(idle) }) })
 	m.mutex.Unlock()
-	<-idle
-	device.clients.Wait()
+	return func() {
+		<-idle
+		device.clients.Wait()
+	}
 }
 
 func checkSpec(spec admin.SnapshotSpec) error {

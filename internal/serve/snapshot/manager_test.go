@@ -47,8 +47,8 @@ func TestInterruptedCreationLeavesNoSnapshot(t *testing.T) {
 			created, err := m.Create(t.Context(), spec)
 			require.NoError(t, err)
 			require.Equal(t, created, m.List())
-			m.RemoveVolume("first")
-			m.RemoveVolume("second")
+			m.RemoveVolume("first")()
+			m.RemoveVolume("second")()
 			require.Empty(t, m.List())
 		})
 	}

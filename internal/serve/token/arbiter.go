@@ -28,9 +28,10 @@ type Options struct {
 	TakeoverTimeout time.Duration
 	// IsServing reports that this node serves, and that no other node can.
 	IsServing func() bool
-	// ClientsFollowRole means that a secondary serves no client, so a promotion ends the peer's attachments at once.
-	ClientsFollowRole bool
-	Logger            *slog.Logger
+	// DoClientsFollowRole, unless it is nil, reports that a secondary serves no client. A promotion then ends the
+	// peer's attachments at once.
+	DoClientsFollowRole func() bool
+	Logger              *slog.Logger
 }
 
 // Export is a volume that the primary serves.
@@ -92,6 +93,11 @@ func (a *Arbiter) Demote() {
 	a.volumes, a.reports = nil, [2]nodeReport{}
 }
 
+// RemoveVolume ends the export of the volume with id, if it has one.
+func (a *Arbiter) RemoveVolume(id uint64) {
+	a.unexportVolumes(func(v *volume) bool { return v.ID == id })
+}
+
 func (a *Arbiter) unexportVolumes(isSelected func(*volume) bool) {
 	for _, v := range a.listVolumes() {
 		if isSelected(v) {
@@ -109,6 +115,16 @@ func (a *Arbiter) listVolumes() []*volume {
 // RecordPeerContact postpones the takeover of the peer's VMs. It must follow each message of a peer that may be
 // the primary, because such a peer lets its VMs run without calling this node.
 func (a *Arbiter) RecordPeerContact() { a.peerSilence, a.lastTick = 0, a.options.Scheduler.Now() }
+
+// IsUsedByPeer reports that a client of the other node holds the exported volume with id.
+func (a *Arbiter) IsUsedByPeer(id uint64) bool {
+	v := a.volumes[id]
+	if v == nil {
+		return false
+	}
+	current := a.getAttachment(v, OpenTool, a.options.Self)
+	return current.Holder != NoHolder && current.Node != a.options.Self
+}
 
 func (a *Arbiter) isServing() bool { return a.volumes != nil && a.options.IsServing() }
 

@@ -240,7 +240,7 @@ func promoteNodeA(ctx context.Context, nodes [2]admin.Service) error {
 		if err != nil || status.Role == admin.Primary {
 			return err
 		}
-		return cmp.Or(nodes[block.NodeA].Switchover(ctx), errors.New("node a is not yet the primary"))
+		return cmp.Or(nodes[block.NodeA].Switchover(ctx, admin.KeepVMsIfPossible), errors.New("node a is not yet the primary"))
 	})
 }
 

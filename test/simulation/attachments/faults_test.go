@@ -83,7 +83,7 @@ func (f fault) losesCache() bool { return f.name == "power-loss" || f.name == "d
 func (s *simulation) startSwitchover(done func(error)) {
 	if n := s.nodes[s.getPrimary()]; s.isUp(n.id) {
 		s.Tracef("%s: switchover", n.id)
-		n.startCommand(func(t *task.Task) error { return n.pair.Switchover(t, admin.Operation{}) }, done)
+		n.startCommand(func(t *task.Task) error { return n.pair.ExchangeRoles(t, admin.RoleOnly, admin.Operation{}) }, done)
 	}
 }
 

@@ -84,7 +84,7 @@ func (s *simulation) switchOver() {
 	s.waitUntil("switched over", func() bool {
 		if s.isInSync() && s.getPrimary() != target {
 			_ = s.runCommand(target.Peer(),
-				func(t *task.Task, p *pair.Pair) error { return p.Switchover(t, admin.Operation{}) })
+				func(t *task.Task, p *pair.Pair) error { return p.ExchangeRoles(t, admin.RoleOnly, admin.Operation{}) })
 		}
 		return s.isInSync() && s.getPrimary() == target
 	})

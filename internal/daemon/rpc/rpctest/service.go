@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"twindisk/internal/control/admin"
@@ -146,8 +147,8 @@ func (s *Service) ExpectVMStop(ctx context.Context) error {
 }
 
 // Switchover implements admin.Service.
-func (s *Service) Switchover(ctx context.Context) error {
-	return s.recordCall(ctx, "Switchover", nil, nil)
+func (s *Service) Switchover(ctx context.Context, mode admin.SwitchoverMode) error {
+	return s.recordCall(ctx, strings.TrimSpace("Switchover "+string(mode)), nil, nil)
 }
 
 // ForcePromote implements admin.Service.

@@ -1,0 +1,239 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"twindisk/internal/base/eventloop"
+	"twindisk/internal/control/export"
+	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/congestion"
+	"twindisk/internal/serve/forward"
+	"twindisk/internal/serve/vmstate"
+)
+
+// This file keeps a server for each volume that the primary exports, whichever node that is. A server outlives a role
+// change, unless that fences the node's clients. Only the primary's servers have a backend.
+
+const (
+	// detachGrace lets a client that has just disconnected finish its requests before its volume counts as attached.
+	detachGrace = 500 * time.Millisecond
+	// listenRetryInterval separates the attempts to create a volume's sockets.
+	listenRetryInterval = time.Second
+)
+
+// ApplyExports implements export.Frontend.
+func (f *frontend) ApplyExports(set export.Set) {
+	f.polling.setSecondary(set.IsSecondary)
+	f.applyMutex.Lock()
+	defer f.applyMutex.Unlock()
+	f.mutex.Lock()
+	previous, fencesClients := f.exports, f.hasStoppedGuests || f.doVMsFollowRole()
+	isNewRole := !set.HasSamePromotion(previous) || set.IsSecondary != previous.IsSecondary
+	if f.exports = set; isNewRole {
+		f.hasStoppedGuests = false
+		f.stopWatchingGuestsLocked()
+	}
+	f.mutex.Unlock()
+	if set.IsSecondary && !previous.IsSecondary {
+		f.notifyDemotion(set)
+	}
+	if isNewRole {
+		f.tokens.demote(set.IsSecondary && fencesClients)
+	}
+	if set.IsStopping || isNewRole && fencesClients {
+		f.closeServers(func(*volumeServer) bool { return true })
+	}
+	if isNewRole && set.IsSecondary && fencesClients {
+		f.disconnectStoredClients()
+	}
+	if isNewRole {
+		for _, server := range f.servers {
+			f.removeBackend(server)
+		}
+	}
+	if set.PromotionTerm == 0 {
+		f.serveAnnouncedLocked()
+		return
+	}
+	f.serveAsPrimary(set.Volumes)
+	if isNewRole {
+		f.notifyPromotion(set)
+	}
+}
+
+func (f *frontend) disconnectStoredClients() {
+	for _, name := range f.connections.ListNames() {
+		if !strings.HasPrefix(name, vmstate.StorePrefix) { // QEMU never reconnects to that socket.
+			f.connections.Disconnect(name)
+		}
+	}
+}
+
+// serveAsPrimary needs applyMutex.
+func (f *frontend) serveAsPrimary(volumes []export.Volume) {
+	descriptions := make([]export.Description, len(volumes))
+	for index, volume := range volumes {
+		descriptions[index] = volume.Description
+	}
+	added := f.updateServers(descriptions)
+	var exports []forward.Export
+	for _, volume := range volumes {
+		server := f.servers[volume.Name]
+		if server == nil { // The node is stopping.
+			continue
+		}
+		if server.replica != volume.Device {
+			f.removeBackend(server)
+			snapshots := f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device)
+			server.replica, server.backend = volume.Device, congestion.NewDevice(snapshots, server.loop, &f.domain)
+		}
+		exports = append(exports, forward.Export{ID: volume.ID, Device: server.backend, Store: volume.Store})
+	}
+	if err := f.tokens.setExports(exports, descriptions); err != nil {
+		f.logger.Error("cannot describe the volumes to the peer", "error", err)
+	}
+	f.announcement.Store(nil)
+	f.admitClients(added)
+}
+
+// removeBackend deletes the volume's snapshots. A hung disk may delay the end of their requests for any time.
+func (f *frontend) removeBackend(server *volumeServer) {
+	if server.replica != nil {
+		server.replica, server.backend = nil, nil
+		server.snapshotRemovals.Go(f.snapshots.RemoveVolume(server.name))
+	}
+}
+
+// handleAnnouncement implements forward.Options.OnAnnouncement.
+func (f *frontend) handleAnnouncement(announcement []byte) {
+	var descriptions []export.Description
+	if err := json.Unmarshal(announcement, &descriptions); err != nil {
+		f.logger.Error("cannot parse the primary's list of volumes", "error", err)
+		return
+	}
+	f.announcement.Store(&descriptions)
+	go f.serveAnnounced()
+}
+
+// serveAnnounced must also follow the end of doVMsFollowRole.
+func (f *frontend) serveAnnounced() {
+	f.applyMutex.Lock()
+	defer f.applyMutex.Unlock()
+	f.serveAnnouncedLocked()
+}
+
+func (f *frontend) serveAnnouncedLocked() {
+	if announced := f.announcement.Load(); announced != nil && f.exports.PromotionTerm == 0 && !f.doVMsFollowRole() {
+		f.admitClients(f.updateServers(*announced))
+	}
+}
+
+// updateServers closes the servers of other volumes, and returns the new ones, which have no sockets yet.
+func (f *frontend) updateServers(descriptions []export.Description) (added []*volumeServer) {
+	f.closeServers(func(server *volumeServer) bool {
+		return !slices.ContainsFunc(descriptions, func(described export.Description) bool { return described.ID == server.id })
+	})
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, description := range descriptions {
+		if server := f.servers[description.Name]; server != nil {
+			server.setDescription(description)
+		} else if !f.isSuspended {
+			f.servers[description.Name] = f.newServer(description)
+			added = append(added, f.servers[description.Name])
+		}
+	}
+	return added
+}
+
+// closeServers needs applyMutex.
+func (f *frontend) closeServers(isSelected func(*volumeServer) bool) {
+	var closing sync.WaitGroup
+	f.mutex.Lock()
+	for name, server := range f.servers {
+		if isSelected(server) {
+			delete(f.servers, name)
+			f.removeBackend(server)
+			closing.Go(server.close)
+		}
+	}
+	f.mutex.Unlock()
+	closing.Wait()
+}
+
+func (f *frontend) admitClients(servers []*volumeServer) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isSuspended {
+		return
+	}
+	for _, server := range servers {
+		logger := f.logger.With("volume", server.name)
+		f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
+		if err := f.createSocketsLocked(server, logger); err != nil {
+			logger.Error("cannot create the sockets of a volume, and will retry", "error", err)
+		}
+	}
+}
+
+func (f *frontend) newServer(volume export.Description) *volumeServer {
+	server := &volumeServer{volume: volume, id: volume.ID, name: volume.Name, recorder: &f.recorder, tokens: &f.tokens}
+	server.registry = attachment.Open(attachment.Options{
+		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
+		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: f.logger.With("volume", volume.Name),
+		KeepsTerm: !f.doVMsFollowRole(),
+	})
+	routed := f.tokens.addVolume(volume)
+	server.router, server.loop = routed.router, routed.loop.Executor.(*eventloop.Loop)
+	server.wrapDevice(server.router)
+	return server
+}
+
+// createSocketsLocked repeats a failed attempt in the background, for as long as server is exported.
+func (f *frontend) createSocketsLocked(server *volumeServer, logger *slog.Logger) error {
+	err := server.createSockets(f, logger)
+	if err != nil {
+		time.AfterFunc(listenRetryInterval, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			if f.servers[server.name] == server && !f.isSuspended && f.createSocketsLocked(server, logger) == nil {
+				logger.Info("created the sockets of the volume")
+			}
+		})
+	}
+	return err
+}
+
+// RemoveExport implements export.Frontend.
+func (f *frontend) RemoveExport(name string) error {
+	f.applyMutex.Lock()
+	defer f.applyMutex.Unlock()
+	server := f.servers[name]
+	if server == nil {
+		registry := f.loadRegistry(name)
+		defer registry.Close()
+		return registry.CloseForDeletion()
+	}
+	for deadline := time.Now().Add(detachGrace); server.isAttached() && time.Now().Before(deadline); {
+		time.Sleep(detachGrace / 50)
+	}
+	if f.tokens.isUsedByPeer(server.id) {
+		return fmt.Errorf("volume %s is attached to a client of node %s: stop it first", name, f.config.Node.Peer())
+	}
+	if err := server.registry.CloseForDeletion(); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	f.exports.Volumes = slices.DeleteFunc(slices.Clone(f.exports.Volumes), func(v export.Volume) bool { return v.Name == name })
+	f.mutex.Unlock()
+	if f.exports.PromotionTerm != 0 {
+		f.serveAsPrimary(f.exports.Volumes)
+	}
+	return nil
+}
