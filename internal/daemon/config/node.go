@@ -63,50 +63,77 @@ const maxDuration = 10 * 365 * 24 * time.Hour
 const maxSocketPathLength = 107
 
 // Node is the content of node.toml. After LoadNode all paths are absolute.
+// The comments of its fields are the text of docs/reference/configuration.md.
 type Node struct {
-	Pair          string       `toml:"pair"`
-	Node          block.NodeID `toml:"node"`
-	DataDirectory string       `toml:"data_directory,omitempty"`
-	RunDirectory  string       `toml:"run_directory,omitempty"`
-	// SnapshotDirectory is empty for the default. See GetSnapshotDirectory.
+	// Pair is the pair's name: up to 48 characters of a-z, 0-9, - and _.
+	Pair string `toml:"pair"`
+	// Node is "a" or "b".
+	Node block.NodeID `toml:"node"`
+	// DataDirectory holds volumes/NAME.img and metadata/.
+	DataDirectory string `toml:"data_directory,omitempty"`
+	// RunDirectory holds the sockets, whose paths are limited to 107 bytes, and the state that must end with a reboot.
+	RunDirectory string `toml:"run_directory,omitempty"`
+	// SnapshotDirectory holds the snapshots' scratch files. The default is snapshots/ in DataDirectory.
 	SnapshotDirectory string `toml:"snapshot_directory,omitempty"`
-	ListenAddress     string `toml:"listen_address"`
-	PeerAddress       string `toml:"peer_address"`
-	// Plaintext turns off encryption of the replication link.
+	// ListenAddress is this node's HOST:PORT for replication. The node also starts while its host lacks that address.
+	ListenAddress string `toml:"listen_address"`
+	// PeerAddress is the peer's HOST:PORT. While a lookup fails or takes over 100 ms, the previous result applies.
+	PeerAddress string `toml:"peer_address"`
+	// Plaintext leaves replicated data unencrypted after mutual authentication. It must be equal on both nodes.
 	Plaintext bool `toml:"plaintext,omitempty"`
 
-	PeerTimeout     time.Duration  `toml:"peer_timeout,omitzero"`
-	TakeoverTimeout time.Duration  `toml:"takeover_timeout,omitzero"`
-	IOHoldTimeout   time.Duration  `toml:"io_hold_timeout,omitzero"`
-	DiskTimeout     time.Duration  `toml:"disk_timeout,omitzero"`
-	DegradedWrites  DegradedWrites `toml:"degraded_writes,omitempty"`
-	DegradedFlush   DegradedFlush  `toml:"degraded_flush,omitempty"`
-	Polling         Polling        `toml:"polling,omitempty"`
+	// PeerTimeout is how long the primary waits before it excludes a silent secondary.
+	PeerTimeout time.Duration `toml:"peer_timeout,omitzero"`
+	// TakeoverTimeout is how long the secondary waits for a silent primary: at least twice PeerTimeout.
+	// If the primary has OnQuorum, the secondary waits at least six times the primary's PeerTimeout.
+	TakeoverTimeout time.Duration `toml:"takeover_timeout,omitzero"`
+	// IOHoldTimeout is how long a request of a running VM waits for quorum before EIO: at least TakeoverTimeout.
+	IOHoldTimeout time.Duration `toml:"io_hold_timeout,omitzero"`
+	// DiskTimeout is the time without progress after which a disk or the replication link has failed.
+	DiskTimeout time.Duration `toml:"disk_timeout,omitzero"`
+	// DegradedWrites is "allow", or "refuse" to hold and then fail writes while the peer is away.
+	DegradedWrites DegradedWrites `toml:"degraded_writes,omitempty"`
+	// DegradedFlush is "witness" if a sole node's flush waits until the witness holds its log position.
+	// "local" saves that round trip, but a node that is later restored may then serve old data unnoticed.
+	DegradedFlush DegradedFlush `toml:"degraded_flush,omitempty"`
+	// Polling is "balanced", "lowest-latency" or "off". It may differ between the nodes.
+	Polling Polling `toml:"polling,omitempty"`
 
+	// VerifyPeriod is the time within which every block is compared.
 	VerifyPeriod time.Duration `toml:"verify_period,omitzero"`
-	// VerifyRate is in bytes per second. With 0, verify is paced by VerifyPeriod;
-	// otherwise cycles run back to back at this read rate.
-	VerifyRate        Size `toml:"verify_rate,omitzero"`
-	BufferPoolSize    Size `toml:"buffer_pool_size,omitzero"`
+	// VerifyRate is in bytes per second, at least 1MiB. If it is set, verify cycles run back to back at this read rate.
+	VerifyRate Size `toml:"verify_rate,omitzero"`
+	// BufferPoolSize is the memory for requests in flight: at least 4MiB.
+	BufferPoolSize Size `toml:"buffer_pool_size,omitzero"`
+	// ChecksumCacheSize is the memory for stored checksums: at least 1MiB. Lowering it adds disk I/O on a busy pair.
 	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
-	// LogSize applies when the log is created. It is 0 for a size that suits the file system.
+	// LogSize is the size of each of a new log's two files, from 256KiB to 64GiB.
+	// The default is 256MiB, or 1/32 of a smaller file system.
 	LogSize Size `toml:"log_size,omitzero"`
 
-	// Each hook is an argument vector, or empty.
-	OnPromote    []string      `toml:"on_promote,omitempty"`
-	OnDemote     []string      `toml:"on_demote,omitempty"`
-	OnCheck      []string      `toml:"on_check,omitempty"`
-	OnQuorum     []string      `toml:"on_quorum,omitempty"`
-	OnDivergence []string      `toml:"on_divergence,omitempty"`
-	HookTimeout  time.Duration `toml:"hook_timeout,omitzero"`
-	// HookRetries counts the attempts after the first. It is always encoded, since 0 is not its default.
-	HookRetries int `toml:"hook_retries"`
+	// OnPromote starts the VMs. Each hook is an array of a program and its arguments, and runs without a shell.
+	OnPromote []string `toml:"on_promote,omitempty"`
+	// OnDemote stops the VMs.
+	OnDemote []string `toml:"on_demote,omitempty"`
+	// OnCheck lists the VMs.
+	OnCheck []string `toml:"on_check,omitempty"`
+	// OnQuorum suspends and resumes the VMs.
+	OnQuorum []string `toml:"on_quorum,omitempty"`
+	// OnDivergence receives each report of a divergence.
+	OnDivergence []string `toml:"on_divergence,omitempty"`
+	// HookTimeout is the timeout of one run of a hook.
+	HookTimeout time.Duration `toml:"hook_timeout,omitzero"`
+	// HookRetries is how often a failed run is repeated.
+	HookRetries int `toml:"hook_retries"` // It is always encoded, since 0 is not its default.
 
-	// MetricsAddress is empty when metrics are off. See RequiresMetricsTLS.
-	MetricsAddress string     `toml:"metrics_address,omitempty"`
-	LogLevel       slog.Level `toml:"log_level,omitzero"`
+	// MetricsAddress is HOST:PORT for Prometheus. Any but a loopback address requires mutual TLS.
+	MetricsAddress string `toml:"metrics_address,omitempty"`
+	// LogLevel is "debug", "info", "warn" or "error".
+	LogLevel slog.Level `toml:"log_level,omitzero"`
 
-	TLS     pki.Files     `toml:"tls,omitempty"`
+	// TLS holds the node's credentials.
+	TLS pki.Files `toml:"tls,omitempty"`
+	// Witness holds the HOST:PORT of each witness member.
 	Witness WitnessClient `toml:"witness"`
 }
 

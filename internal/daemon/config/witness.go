@@ -60,13 +60,18 @@ func (f *Fleet) resolvePaths(directory string) { resolveFiles(directory, &f.Witn
 // Validate returns an error that names each invalid key.
 func (f *Fleet) Validate() error { return validateWitnessClient(f.Witness) }
 
-// LoadWitness reads and validates a witness.toml.
-func LoadWitness(path string) (*Witness, error) {
-	witness := &Witness{
+// NewDefaultWitness returns the values of the keys that a file leaves out.
+func NewDefaultWitness() *Witness {
+	return &Witness{
 		DataDirectory: DefaultWitnessDataDirectory,
 		RunDirectory:  DefaultWitnessRunDirectory,
 		TLS:           pki.NewFiles("", "witness"),
 	}
+}
+
+// LoadWitness reads and validates a witness.toml.
+func LoadWitness(path string) (*Witness, error) {
+	witness := NewDefaultWitness()
 	if err := loadFile(path, &witnessDocument{witness}, "name", "members"); err != nil {
 		return nil, err
 	}

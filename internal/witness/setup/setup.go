@@ -36,18 +36,24 @@ type Member struct {
 }
 
 // Server is the content of witness.toml. Once it is loaded, all paths are absolute.
+// The comments of its fields are the text of docs/reference/configuration.md.
 type Server struct {
 	// Name selects this host's entry in Members.
-	Name          string `toml:"name"`
+	Name string `toml:"name"`
+	// DataDirectory holds etcd/.
 	DataDirectory string `toml:"data_directory,omitempty"`
-	RunDirectory  string `toml:"run_directory,omitempty"`
-	// ListenIP is the address to bind. See GetListenAddress for its default.
+	// RunDirectory holds witness.pid, and what lets a witness with one member keep its incarnation.
+	RunDirectory string `toml:"run_directory,omitempty"`
+	// ListenIP is the address to bind. The default is the member's IP address, or 0.0.0.0 for a host name.
 	ListenIP string `toml:"listen_ip,omitempty"`
-	// MetricsAddress serves etcd's /metrics and /health over mutual TLS.
-	MetricsAddress string     `toml:"metrics_address,omitempty"`
-	LogLevel       slog.Level `toml:"log_level,omitzero"`
-	TLS            pki.Files  `toml:"tls,omitempty"`
-	Members        []Member   `toml:"members"`
+	// MetricsAddress is HOST:PORT for etcd's /metrics and /health, which any certificate of the fleet may read.
+	MetricsAddress string `toml:"metrics_address,omitempty"`
+	// LogLevel is "debug", "info", "warn" or "error".
+	LogLevel slog.Level `toml:"log_level,omitzero"`
+	// TLS holds the member's credentials.
+	TLS pki.Files `toml:"tls,omitempty"`
+	// Members lists one or three, each with a name, a client_address for the nodes and a peer_address for the others.
+	Members []Member `toml:"members"`
 }
 
 // GetOwnMember returns the member called Name, or the zero Member.
