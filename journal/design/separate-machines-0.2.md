@@ -145,3 +145,30 @@ Cells are the median and the range of 70 runs, in ms.
 
 Neither release is measurably faster here. At 5,000 writes/s, 0.2.0 had the higher p99 in 39 of 70 adjacent runs, by a median factor of 1.18 (95% interval: 0.95 to 1.27).
 At 20,000 it was 33 of 70, and 0.97 (0.90 to 1.37); that load overloads most of these pairs.
+
+## Summary, with the outages of a later build
+
+Four pairs and a witness of three members went through these outages under load. Two pairs had 40 volumes, and two had 8. Between the outages they reached
+about 20,000, 11,000, 13,000 and 6,000 writes/s. Each pair returned to in-sync without an operator. In 19 million acknowledged writes the checker found no
+violation and no unreadable block, and a last verify found no difference.
+
+| Outage | Result |
+|---|---|
+| Both nodes and the whole witness lose power, three times | Guests were served 11 s after the boot, of which 10 s are the wait for earlier leases. The pairs were in sync after at most 17 s. They reported 2 to 281 blocks each, all repaired, under a cause that has since been removed. The [runbook](../../docs/runbooks/no-node-serves.md#power-outage) names today's causes |
+| The primary's, the secondary's or both daemons restart | No report. Guests stalled for at most 3.1 s, or 6.7 s on the pair whose checker was overloaded |
+| A node that serves alone loses power, with or without the witness | No report and no lost write. It served again 10 to 11 s after the boot. That was before 0.3.0: if the whole witness has restarted too, it now [waits for its peer](../../docs/reference/guarantees.md#when-twindisk-waits) |
+
+**The next figures are of release 0.2, which had no write log, witness lease or shards.** The [journal](separate-machines-0.2.md) has the full tables.
+
+| Test | Result |
+|---|---|
+| 634 random faults on 12 pairs, with 155 million acknowledged writes | No violation of a promise |
+| Stall when the primary loses power | 3.1 s in the median, and at most 3.4 s |
+| Stall when the secondary loses power | 0.6 s in the median, and at most 0.9 s |
+| 54 of 402 primaries lose power at once | All secondaries served within 3.3 s, with no I/O error or lost write. One volume stalled for 7.2 s |
+| The whole witness of 402 pairs is down for 40 s | No error, and no change of roles |
+| Memory | A node [starts with about 100 MiB](../../docs/reference/configuration.md#memory) of heap. One in the campaign had at most 391 MiB resident, and a witness member 150 to 170 MiB |
+| 16 pairs, each offered 20,000 writes/s | 302,000 writes/s in all, or 15.1 times one pair's rate. The load saturated 11 of the 16 links, so the write p99 was 150 ms, against 9.7 ms for one pair |
+| One pair at 10,000 writes/s, with a round trip of 1.4 ms | A write p50 of 2.1 ms, and a p99 of 7.2 ms |
+
+On a [saturated link](separate-machines.md#a-saturated-link-excluded-healthy-secondaries), TCP can back off for seconds, and the guests stall with it.
