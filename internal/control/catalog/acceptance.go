@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -50,7 +49,7 @@ func GetAcceptancePath(metadataDirectory string, info store.Info) string {
 }
 
 // isAccepted reports that the image with info has a marker.
-func (c *Catalog) isAccepted(t *task.Task, info store.Info) (bool, error) {
+func (c *imageSet) isAccepted(t *task.Task, info store.Info) (bool, error) {
 	path := GetAcceptancePath(c.MetadataDirectory, info)
 	_, err := c.statFile(t, path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -60,37 +59,10 @@ func (c *Catalog) isAccepted(t *task.Task, info store.Info) (bool, error) {
 }
 
 // useAcceptance is isAccepted for the image of an open volume. consumeAcceptances then removes the marker.
-func (c *Catalog) useAcceptance(t *task.Task, info store.Info) (bool, error) {
+func (c *imageSet) useAcceptance(t *task.Task, info store.Info) (bool, error) {
 	isAccepted, err := c.isAccepted(t, info)
 	if isAccepted {
 		c.usedAcceptances = append(c.usedAcceptances, GetAcceptancePath(c.MetadataDirectory, info))
 	}
 	return isAccepted, err
-}
-
-// consumeAcceptances follows the storing of the volumes' identities. The next call repeats what fails.
-func (c *Catalog) consumeAcceptances(t *task.Task, volumes []*openedVolume) {
-	for _, v := range volumes {
-		if !v.IsOffline() {
-			c.usedAcceptances = append(c.usedAcceptances, GetAcceptancePath(c.MetadataDirectory, v.image.Info))
-		}
-	}
-	paths := slices.Clone(c.usedAcceptances)
-	if c.isStoreDue || len(paths) == 0 {
-		return
-	}
-	_ = t.Offload(func() error {
-		paths = slices.DeleteFunc(paths, func(path string) bool {
-			if _, err := c.Files.Stat(path); errors.Is(err, fs.ErrNotExist) {
-				return true
-			}
-			err := c.Files.Remove(path)
-			if err != nil {
-				c.Logger.Warn("cannot remove the marker of an accepted image", "error", err)
-			}
-			return err == nil
-		})
-		return nil
-	})
-	c.usedAcceptances = paths
 }

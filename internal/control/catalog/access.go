@@ -15,7 +15,8 @@ import (
 // CheckStoredImages returns an error for each image that this process could not open, among those of
 // the catalog that the node self has stored. It opens no image, so that node may be running.
 func CheckStoredImages(files store.FileSystem, self block.NodeID, metadataDirectory, volumeDirectory string) error {
-	c := &Catalog{Options: Options{Self: self, MetadataDirectory: metadataDirectory, VolumeDirectory: volumeDirectory}}
+	c := &volumeSet{}
+	c.Options = Options{Self: self, MetadataDirectory: metadataDirectory, VolumeDirectory: volumeDirectory}
 	file, _, err := metadata.ReadCatalog(files, &metadata.ReadErrors{}, slog.New(slog.DiscardHandler), c.getFilePath(), 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -1,21 +1,13 @@
 // Package catalog keeps a pair's list of volumes, and makes a node's volumes and their files match it.
 //
-//	load.go       read the stored catalog, and open its volumes
-//	change.go     the operator's commands, on the primary
-//	protocol.go   the calls to the secondary, and the merge at each connection
-//	merge.go      select the catalog that wins that merge, as a pure function
-//	rejoin.go     find the images that a rejoin would overwrite or set aside
-//	converge.go   create and resize local volumes
-//	unfinished.go tell a copy of a volume from the files of an unfinished creation
-//	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
-//	deletion.go   delete local volumes
-//	image.go      find each image by its identity
-//	ownership.go  refuse a foreign image
-//	overlap.go    refuse an image that shares bytes with another
-//	origin.go     notice that an adoption has lost its image
-//	image_read.go show the progress of reading a blank image
-//	access.go     check the images without opening them
-//	space.go      refuse a thick volume that does not fit
+// It has three layers, each of which embeds the previous one:
+//
+//	imageSet   finds each image by its identity (image.go), and refuses one that is foreign (ownership.go, acceptance.go),
+//	           shares bytes with another (overlap.go), does not fit (space.go) or has lost its adoption (origin.go)
+//	volumeSet  opens (open.go, unfinished.go), creates and resizes (converge.go, growth.go) and deletes (deletion.go)
+//	           local volumes, and stores the catalog (volumes.go)
+//	Catalog    loads it (load.go), runs the operator's commands (change.go), and merges it with the peer's at each
+//	           connection (protocol.go, merge.go, rejoin.go)
 //
 // Three invariants protect data. Only a tombstone deletes a volume. A volume's files exist before the stored
 // catalog lists it, and are removed after its tombstone is durable. Guests see a new range only in a second
@@ -26,7 +18,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
 
 	"twindisk/internal/base/block"
@@ -123,65 +114,38 @@ type Options struct {
 	Random *rand.Rand
 }
 
-// Catalog is one node's catalog and open volumes. Only the control loop may use it.
+// Catalog is one node's catalog and open volumes. It adds the commands and the protocol to a volumeSet.
+// Only the control loop may use it.
 type Catalog struct {
-	Options
-	// file is the current state. Only what can be learned again, from the peer or the images, may be missing from the stored one.
-	file       metadata.CatalogFile
-	isStoreDue bool
-	reference  metadata.CatalogReference
-	// distrust is why file may lack changes that this node had stored. It keeps the stored file unchanged.
-	distrust error
-	volumes  map[uint64]Volume
-	// abandoned holds the volumes that were created and closed again, which the stored file may list.
-	abandoned map[uint64]Entry
-	// hasMissingImage means that distrust is the result of AwaitPeer.
-	hasMissingImage bool
-	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
-	isSoleReplica bool
-	// peerCurrentIDs is applyRequest.CurrentIDs while that request is applied.
-	peerCurrentIDs []uint64
+	volumeSet
 	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
 	mergeErr error
-	reads    []*imageRead
-	// usedAcceptances holds the paths of the markers that are yet to be removed.
-	usedAcceptances []string
 	// peerRemovals holds the names of the deleted volumes whose files the peer could not remove.
 	peerRemovals []string
-	// interruptionCount counts both nodes' calls of InterruptGrowthCheck.
-	interruptionCount int
 }
 
 // New returns a catalog that is usable after Load.
 func New(options Options) *Catalog {
-	c := &Catalog{Options: options, volumes: map[uint64]Volume{}, abandoned: map[uint64]Entry{}}
+	c := &Catalog{}
+	c.Options, c.volumes, c.abandoned = options, map[uint64]Volume{}, map[uint64]Entry{}
 	c.registerHandlers()
 	return c
 }
 
 // Find returns the entry of the volume with name.
-func (c *Catalog) Find(name string) (Entry, bool) { return c.file.Find(name) }
-
-// GetReference returns what the superblock must hold.
-func (c *Catalog) GetReference() metadata.CatalogReference { return c.reference }
+func (c *imageSet) Find(name string) (Entry, bool) { return c.file.Find(name) }
 
 // HasVolume reports whether the catalog lists the volume with id.
-func (c *Catalog) HasVolume(id uint64) bool {
+func (c *imageSet) HasVolume(id uint64) bool {
 	_, found := c.file.FindByID(id)
 	return found
 }
 
-// ListVolumeIDs returns the sorted IDs of the volumes that the catalog lists.
-func (c *Catalog) ListVolumeIDs() (ids []uint64) {
-	for _, entry := range c.file.Volumes {
-		ids = append(ids, entry.ID)
-	}
-	return ids
-}
+// GetSerial returns the serial number of the volume of entry.
+func (c *imageSet) GetSerial(entry Entry) string { return c.file.GetSerial(entry) }
 
-// IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
-// serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.
-func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
+// GetReference returns what the superblock must hold.
+func (c *Catalog) GetReference() metadata.CatalogReference { return c.reference }
 
 // ListProblems returns what keeps the node from serving.
 func (c *Catalog) ListProblems() (problems []string) {
@@ -199,38 +163,4 @@ func (c *Catalog) ListProblems() (problems []string) {
 	}
 	return append(problems, fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
 		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath()))
-}
-
-func (c *Catalog) getFilePath() string { return filepath.Join(c.MetadataDirectory, "catalog") }
-
-// storeFile makes next current, and durable if the catalog is trusted.
-func (c *Catalog) storeFile(t *task.Task, next metadata.CatalogFile) error {
-	if !c.IsTrusted() {
-		c.file, c.isStoreDue = next, true
-		return nil
-	}
-	return c.writeFile(t, next)
-}
-
-// writeFile makes next durable and current. After an error, either copy may hold it.
-func (c *Catalog) writeFile(t *task.Task, next metadata.CatalogFile) error {
-	defer c.Stall.End(c.Stall.Begin())
-	c.file.Sequence++
-	next.Sequence, c.isStoreDue = c.file.Sequence, true
-	if err := t.Offload(func() error { return next.Write(c.Files, c.getFilePath()) }); err != nil {
-		return fmt.Errorf("write the volume catalog: %w", err)
-	}
-	c.file, c.isStoreDue = next, false
-	c.reference = metadata.CatalogReference{StoreID: next.StoreID, MinGeneration: next.Generation}
-	return nil
-}
-
-// storeIfDue stores changes that must not fail on a full disk.
-func (c *Catalog) storeIfDue(t *task.Task) {
-	if !c.isStoreDue {
-		return
-	}
-	if err := c.storeFile(t, c.file); err != nil {
-		c.Logger.Warn("cannot rewrite the catalog; the next change, connection or start retries", "error", err)
-	}
 }

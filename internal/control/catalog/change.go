@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/peer"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/metadata"
 )
@@ -273,4 +275,74 @@ func (c *Catalog) commitChange(t *task.Task, next metadata.Catalog, generation m
 		}
 	}
 	return c.Owner.FinishChange(t)
+}
+
+// MarkOriginReplaced runs on the origin of the volume with id, as a serving primary, and keeps its adoption from finishing.
+func (c *Catalog) MarkOriginReplaced(t *task.Task, id uint64) error {
+	entry, found := c.file.FindByID(id)
+	if !found || entry.IsOriginReplaced {
+		return nil
+	}
+	entry.IsOriginReplaced = true
+	return c.disconnectOnError(c.commitEntry(t, entry))
+}
+
+// keepSerials precedes the deletion of deleted. Without it, a volume whose name begins alike would get the serial number that both once had.
+func (c *Catalog) keepSerials(t *task.Task, deleted Entry) error {
+	// With two or more others, each stays ambiguous.
+	others := c.file.ListAmbiguous(deleted)
+	if len(others) != 1 {
+		return nil
+	}
+	kept := others[0]
+	kept.HasDigestSerial = true
+	return c.updateEntry(t, others[0], kept)
+}
+
+// checkSpaceEverywhere checks entry on this node and on a connected peer, before either changes a file.
+func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
+	connection := c.Owner.GetConnection()
+	if err := c.checkSpace(t, entry); err != nil || !connection.IsReady() {
+		return err
+	}
+	// The end of the connection does not prevent the change.
+	var refusal *peer.RemoteError
+	if _, err := checkSpaceProcedure.Call(t, connection, entry); errors.As(err, &refusal) {
+		return errors.New(refusal.Message)
+	}
+	return nil
+}
+
+// checkRemoved returns an error if this node or a connected peer still has files of a deleted volume with name.
+func (c *Catalog) checkRemoved(name string) (err error) {
+	if slices.ContainsFunc(c.file.Removals, func(entry Entry) bool { return entry.Name == name }) {
+		err = newRemovalError(name, c.Self)
+	}
+	if c.Owner.GetConnection().IsReady() && slices.Contains(c.peerRemovals, name) {
+		err = errors.Join(err, newRemovalError(name, c.Self.Peer()))
+	}
+	return err
+}
+
+// confirmRemoval follows a repeated deletion of name, and permits the removal of an image whose token is unknown.
+func (c *Catalog) confirmRemoval(name string) {
+	tokens := maps.Clone(c.file.RemovalTokens)
+	for _, entry := range c.file.Removals {
+		if entry.Name == name && tokens[entry.ID] == "" {
+			delete(tokens, entry.ID)
+		}
+	}
+	c.file.RemovalTokens = tokens
+}
+
+// cancelImageRemoval keeps the unfinished deletions from removing the file at path.
+func (c *Catalog) cancelImageRemoval(path string) {
+	tokens := map[uint64]string{}
+	maps.Copy(tokens, c.file.RemovalTokens)
+	for _, entry := range c.file.Removals {
+		if c.getImagePath(entry) == filepath.Clean(path) {
+			tokens[entry.ID] = noImageToken
+		}
+	}
+	c.file.RemovalTokens = tokens
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"twindisk/internal/base/task"
@@ -14,7 +13,7 @@ import (
 
 // converge deletes, creates and resizes local volumes to match target, which is complete. isInSync
 // means that this node has missed no write, so a new volume that guests have not seen needs no resync.
-func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool) error {
+func (c *volumeSet) converge(t *task.Task, target metadata.Catalog, isInSync bool) error {
 	if err := target.Validate(); err != nil {
 		return err
 	}
@@ -32,7 +31,7 @@ func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool)
 			target.Volumes[index].IsOriginReplaced = entry.IsOriginReplaced || local.IsOriginReplaced
 		}
 	}
-	step := convergence{Catalog: c, next: c.file}
+	step := convergence{volumeSet: c, next: c.file}
 	err := step.prepareVolumes(t, target, isInSync)
 	if err == nil {
 		step.next.Generation, step.next.IsMigrated = target.Generation, target.IsMigrated
@@ -53,7 +52,7 @@ func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool)
 
 // convergence holds the changes to local volumes that the catalog file does not list yet.
 type convergence struct {
-	*Catalog
+	*volumeSet
 	next  metadata.CatalogFile
 	added []*openedVolume
 	// resized holds the previous entries of the volumes whose Size or ReadySize has changed.
@@ -142,7 +141,7 @@ func (s *convergence) rollBack(t *task.Task) error {
 }
 
 // addVolume creates a volume, or opens it if its metadata has outlived its entry.
-func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync bool) (*openedVolume, error) {
+func (c *volumeSet) addVolume(t *task.Task, entry Entry, image Image, isInSync bool) (*openedVolume, error) {
 	if image.LookupErr != nil {
 		return nil, fmt.Errorf("volume %s on node %s: %w", entry.Name, c.Self, image.LookupErr)
 	}
@@ -168,7 +167,7 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 }
 
 // createVolume creates the files of entry. With isRetry, it replaces the metadata of an earlier attempt.
-func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, condition volumestate.Condition, isRetry bool) (*openedVolume, error) {
+func (c *volumeSet) createVolume(t *task.Task, entry Entry, image Image, condition volumestate.Condition, isRetry bool) (*openedVolume, error) {
 	if err := c.checkNotKept(entry, image); err != nil {
 		return nil, err
 	}
@@ -216,7 +215,7 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, condition
 }
 
 // mayHoldOwnWrites reports that guests may have written to the image of entry, which has no metadata, unless it is blank.
-func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
+func (c *volumeSet) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
 	_, isListed := c.file.FindByID(entry.ID)
 	switch {
 	case check.isBlank:
@@ -225,18 +224,4 @@ func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
 		return false // This node has never opened the image, which the creating command has named.
 	}
 	return !check.isAccepted // Even if no catalog has its identity, since both may be restored ones.
-}
-
-func (c *Catalog) hasMetadata(t *task.Task, id uint64) (exists bool, err error) {
-	paths := c.Owner.ListMetadataPaths(id)
-	err = t.Offload(func() error {
-		for _, path := range paths {
-			if _, err := c.Files.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-				exists = err == nil
-				return err
-			}
-		}
-		return nil
-	})
-	return exists, err
 }

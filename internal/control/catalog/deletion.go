@@ -20,7 +20,7 @@ const noImageToken = "none"
 
 // deleteVolumes applies the tombstones of target. They are durable before any file is removed: in the catalog
 // file or, if that cannot be written, in the superblock. After an error the volumes are closed and keep their files.
-func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
+func (c *volumeSet) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 	for _, tombstone := range target.Tombstones {
 		if known, _ := c.file.FindTombstone(tombstone.ID); known == tombstone {
 			continue
@@ -51,7 +51,7 @@ func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 	return nil
 }
 
-func (c *Catalog) closeDeleted(t *task.Task, entry Entry) {
+func (c *volumeSet) closeDeleted(t *task.Task, entry Entry) {
 	if volume := c.volumes[entry.ID]; volume != nil {
 		delete(c.volumes, entry.ID)
 		if err := volume.CloseReplica(t); err != nil {
@@ -61,7 +61,7 @@ func (c *Catalog) closeDeleted(t *task.Task, entry Entry) {
 	c.Owner.HandleDeletion(entry) // Until the volume is closed, its scans add reports.
 }
 
-func (c *Catalog) storeTombstonesInSuperblock(t *task.Task) error {
+func (c *volumeSet) storeTombstonesInSuperblock(t *task.Task) error {
 	for _, entry := range c.file.Removals {
 		if tombstone, found := c.file.FindTombstone(entry.ID); found && !slices.Contains(c.reference.Tombstones, tombstone) {
 			c.reference.Tombstones = append(slices.Clip(c.reference.Tombstones), tombstone)
@@ -71,7 +71,7 @@ func (c *Catalog) storeTombstonesInSuperblock(t *task.Task) error {
 }
 
 // finishRemovals removes the files of the closed, durably deleted volumes. What fails is retried later.
-func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
+func (c *volumeSet) finishRemovals(t *task.Task, target metadata.Catalog) {
 	if len(c.file.Removals) == 0 {
 		return
 	}
@@ -101,51 +101,11 @@ func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
 }
 
 // removeFromQuarantine spares a volume whose image stays on either node or that no operator has deleted, and a later volume of the same name.
-func (c *Catalog) removeFromQuarantine(t *task.Task, entry Entry) error {
+func (c *volumeSet) removeFromQuarantine(t *task.Task, entry Entry) error {
 	if _, isNameReused := c.file.Find(entry.Name); isNameReused || entry.Paths != [2]string{} || c.keepsImage(entry) || entry.ReadySize == 0 {
 		return nil
 	}
 	return c.Owner.RemoveFromQuarantine(t, entry.Name)
-}
-
-// cancelImageRemoval keeps the unfinished deletions from removing the file at path.
-func (c *Catalog) cancelImageRemoval(path string) {
-	tokens := map[uint64]string{}
-	maps.Copy(tokens, c.file.RemovalTokens)
-	for _, entry := range c.file.Removals {
-		if c.getImagePath(entry) == filepath.Clean(path) {
-			tokens[entry.ID] = noImageToken
-		}
-	}
-	c.file.RemovalTokens = tokens
-}
-
-// confirmRemoval follows a repeated deletion of name, and permits the removal of an image whose token is unknown.
-func (c *Catalog) confirmRemoval(name string) {
-	tokens := maps.Clone(c.file.RemovalTokens)
-	for _, entry := range c.file.Removals {
-		if entry.Name == name && tokens[entry.ID] == "" {
-			delete(tokens, entry.ID)
-		}
-	}
-	c.file.RemovalTokens = tokens
-}
-
-// checkRemoved returns an error if this node or a connected peer still has files of a deleted volume with name.
-func (c *Catalog) checkRemoved(name string) (err error) {
-	if slices.ContainsFunc(c.file.Removals, func(entry Entry) bool { return entry.Name == name }) {
-		err = newRemovalError(name, c.Self)
-	}
-	if c.Owner.GetConnection().IsReady() && slices.Contains(c.peerRemovals, name) {
-		err = errors.Join(err, newRemovalError(name, c.Self.Peer()))
-	}
-	return err
-}
-
-// describeFailedRemoval advises no command, because the name of entry may be another volume's by now, even without this node's knowledge.
-func (c *Catalog) describeFailedRemoval(entry Entry) string {
-	return fmt.Sprintf("node %s could not remove or rename the files of a former volume with the name %s and ID %016x: "+
-		"correct the cause in that node's log; the next change of a volume, connection or start retries", c.Self, entry.Name, entry.ID)
 }
 
 func newRemovalError(name string, node block.NodeID) error {
@@ -153,7 +113,7 @@ func newRemovalError(name string, node block.NodeID) error {
 }
 
 // removeImage leaves a named image, that of an unfinished adoption, and any file that is not the one of entry.
-func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image, target metadata.Catalog) error {
+func (c *volumeSet) removeImage(t *task.Task, entry Entry, image Image, target metadata.Catalog) error {
 	keepsImage := c.keepsImage(entry)
 	token, hasFailed := c.file.RemovalTokens[entry.ID]
 	if image.IsNamed && !keepsImage || image.ownerName != "" || entry.IsBeingAdopted() && !keepsImage || token == noImageToken {
@@ -191,20 +151,20 @@ func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image, target met
 }
 
 // isPathRequiredByPeer reports that path is the default path of a volume in target that the peer has created and this node lacks.
-func (c *Catalog) isPathRequiredByPeer(path string, target metadata.Catalog) bool {
+func (c *volumeSet) isPathRequiredByPeer(path string, target metadata.Catalog) bool {
 	return slices.ContainsFunc(target.Volumes, func(entry Entry) bool {
 		_, isListed := c.file.FindByID(entry.ID)
 		return !isListed && entry.Origin != c.Self && entry.Paths[c.Self] == "" && c.getConfiguredPath(entry) == path
 	})
 }
 
-func (c *Catalog) keepsImage(entry Entry) bool {
+func (c *volumeSet) keepsImage(entry Entry) bool {
 	tombstone, _ := c.file.FindTombstone(entry.ID)
 	return tombstone.KeepsImage
 }
 
 // checkNotKept refuses to create the volume of entry on an image whose rename to NAME.img.ID.kept is pending.
-func (c *Catalog) checkNotKept(entry Entry, image Image) error {
+func (c *volumeSet) checkNotKept(entry Entry, image Image) error {
 	for _, removed := range c.file.Removals {
 		isSameImage := c.getImagePath(removed) == image.Path || c.getRecordedIdentity(removed).Matches(image.Info)
 		if image.exists && isSameImage && c.keepsImage(removed) && c.file.RemovalTokens[removed.ID] != noImageToken {
@@ -215,27 +175,9 @@ func (c *Catalog) checkNotKept(entry Entry, image Image) error {
 	return nil
 }
 
-// isDeletedImage reports that image is the file that the volume of entry has used.
-func (c *Catalog) isDeletedImage(entry Entry, image Image) bool {
-	if identity := c.getRecordedIdentity(entry).Identity; identity != "" {
-		return identity == image.Identity
-	}
-	_, isNameReused := c.file.Find(entry.Name) // Format 1 recorded no identities.
-	return !isNameReused
-}
-
-func (c *Catalog) removeFiles(t *task.Task, paths []string) error {
-	return t.Offload(func() (err error) {
-		for _, path := range paths {
-			err = errors.Join(err, c.Files.Remove(path))
-		}
-		return err
-	})
-}
-
 // findInterruptedCreation returns an entry for the files of the volume of tombstone, which this node has created without listing them.
 // The catalog may also have lost the entry, so the image must be blank, and be the file in VolumeDirectory that the volume's metadata identifies.
-func (c *Catalog) findInterruptedCreation(t *task.Task, tombstone metadata.Tombstone) (entry Entry, found bool) {
+func (c *volumeSet) findInterruptedCreation(t *task.Task, tombstone metadata.Tombstone) (entry Entry, found bool) {
 	if hasMetadata, _ := c.hasMetadata(t, tombstone.ID); !hasMetadata || tombstone.KeepsImage {
 		return entry, false
 	}

@@ -18,7 +18,7 @@ import (
 
 // checkGrowth refuses to grow the open volume of entry to size bytes if its image holds data in the added range.
 // It exempts the files that the node has created, and a device that was named to be erased.
-func (c *Catalog) checkGrowth(t *task.Task, volume Volume, entry Entry, size int64) error {
+func (c *volumeSet) checkGrowth(t *task.Task, volume Volume, entry Entry, size int64) error {
 	if size <= entry.Size || volume.IsOffline() || entry.Provisioning != admin.Adopted && entry.Paths[c.Self] == "" {
 		return nil
 	}
@@ -44,7 +44,7 @@ func (c *Catalog) checkGrowth(t *task.Task, volume Volume, entry Entry, size int
 
 // newInterruptibleRunner returns a RunOnImage that fails after InterruptGrowthCheck or a change of the connection.
 // A stop and a new connection wait for the lock that the reader holds.
-func (c *Catalog) newInterruptibleRunner(volume Volume, path string) func(*task.Task, *store.Op) error {
+func (c *volumeSet) newInterruptibleRunner(volume Volume, path string) func(*task.Task, *store.Op) error {
 	initialCount, connection := c.interruptionCount, c.Owner.GetConnection()
 	return func(t *task.Task, op *store.Op) error {
 		if c.interruptionCount != initialCount || c.Owner.GetConnection() != connection || connection != nil && connection.Err() != nil {
@@ -55,7 +55,7 @@ func (c *Catalog) newInterruptibleRunner(volume Volume, path string) func(*task.
 }
 
 // InterruptGrowthCheck fails the read of an added range that is running on either node. It needs no lock, and does not affect a later read.
-func (c *Catalog) InterruptGrowthCheck() {
+func (c *volumeSet) InterruptGrowthCheck() {
 	c.interruptionCount++
 	if connection := c.Owner.GetConnection(); connection.IsReady() {
 		interruptNotification.Send(connection, peer.Empty{})
@@ -63,7 +63,7 @@ func (c *Catalog) InterruptGrowthCheck() {
 }
 
 // recoverGrowth returns entry, which is from a stale catalog, with the size and the state of the import that guests may have seen. It changes no metadata.
-func (c *Catalog) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry, error) {
+func (c *volumeSet) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry, error) {
 	if entry.IsBeingAdopted() && entry.Origin == c.Self {
 		return entry, nil // Finishing an adoption erases nothing on its origin.
 	}

@@ -40,18 +40,30 @@ type Image struct {
 	isLinkedAtDefaultPath bool
 }
 
-func (c *Catalog) getConfiguredPath(entry Entry) string {
+// imageSet finds and inspects the images of the volumes in file, and decides which of them the node may overwrite.
+type imageSet struct {
+	Options
+	// file is the current state. Only what can be learned again, from the peer or the images, may be missing from the stored one.
+	file metadata.CatalogFile
+	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
+	isSoleReplica bool
+	reads         []*imageRead
+	// usedAcceptances holds the paths of the markers that are yet to be removed.
+	usedAcceptances []string
+}
+
+func (c *imageSet) getConfiguredPath(entry Entry) string {
 	return cmp.Or(entry.Paths[c.Self], filepath.Join(c.VolumeDirectory, entry.Name+".img"))
 }
 
 // getImagePath returns the path at which the node has last opened the image of entry.
-func (c *Catalog) getImagePath(entry Entry) string {
+func (c *imageSet) getImagePath(entry Entry) string {
 	return cmp.Or(c.file.ImagePaths[entry.ID], c.getConfiguredPath(entry))
 }
 
 // locateImages returns the image of each volume in catalog, and of extraEntries. If names were exchanged,
 // that is the one with the recorded identity at another volume's path.
-func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntries ...Entry) map[uint64]Image {
+func (c *imageSet) locateImages(t *task.Task, catalog metadata.Catalog, extraEntries ...Entry) map[uint64]Image {
 	entries := slices.Concat(extraEntries, catalog.Volumes)
 	paths := slices.Sorted(maps.Values(c.file.ImagePaths))
 	for _, entry := range entries {
@@ -107,33 +119,7 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 	return images
 }
 
-// findImageOwners returns replica.ImageOwners for peerVolumes. Only this node can tell that two of its paths lead to one image.
-func (c *Catalog) findImageOwners(t *task.Task, peerVolumes []Entry) (map[uint64]string, error) {
-	unknown := slices.DeleteFunc(slices.Clone(peerVolumes), func(entry Entry) bool {
-		_, isDeleted := c.file.FindTombstone(entry.ID)
-		return isDeleted || c.HasVolume(entry.ID)
-	})
-	if len(unknown) == 0 {
-		return nil, nil
-	}
-	images, owners := c.locateImages(t, c.file.Catalog, unknown...), map[uint64]string{}
-	for _, entry := range unknown {
-		image := images[entry.ID]
-		for _, own := range c.file.Volumes {
-			ownImage := images[own.ID]
-			if err := cmp.Or(image.LookupErr, ownImage.LookupErr); err != nil {
-				c.mergeErr = fmt.Errorf("volume %s on node %s: %w", entry.Name, c.Self, err)
-				return nil, c.mergeErr
-			}
-			if image.exists && ownImage.exists && image.Instance == ownImage.Instance {
-				owners[entry.ID] = own.Name
-			}
-		}
-	}
-	return owners, nil
-}
-
-func (c *Catalog) getRecordedIdentity(entry Entry) store.ImageIdentity {
+func (c *imageSet) getRecordedIdentity(entry Entry) store.ImageIdentity {
 	return store.ParseImageIdentity(entry.Identities[c.Self])
 }
 
@@ -149,25 +135,9 @@ func listMatchingPaths(identity store.ImageIdentity, paths []string, infos map[s
 	return matching
 }
 
-// recordVolume returns file with the entry of v, and with its image's path if that is not the configured one.
-func (c *Catalog) recordVolume(file metadata.CatalogFile, v *openedVolume) metadata.CatalogFile {
-	file.Catalog = file.With(v.entry)
-	file.Removals = slices.DeleteFunc(slices.Clone(file.Removals), func(entry Entry) bool { return entry.ID == v.entry.ID })
-	file.RemovalTokens = maps.Clone(file.RemovalTokens)
-	delete(file.RemovalTokens, v.entry.ID)
-	paths := map[uint64]string{}
-	maps.Copy(paths, file.ImagePaths)
-	if delete(paths, v.entry.ID); v.image.Path != c.getConfiguredPath(v.entry) {
-		c.Logger.Warn("an image was found by its identity at another path", "volume", v.entry.Name, "path", v.image.Path, "expected", c.getConfiguredPath(v.entry))
-		paths[v.entry.ID] = v.image.Path
-	}
-	file.ImagePaths = paths
-	return file
-}
-
 // ListWarnings names the images that are not at their configured paths or that no later boot recognizes,
 // and the deleted volumes that still have files.
-func (c *Catalog) ListWarnings() (warnings []string) {
+func (c *imageSet) ListWarnings() (warnings []string) {
 	for _, entry := range c.file.Volumes {
 		if path := c.file.ImagePaths[entry.ID]; path != "" {
 			warnings = append(warnings, fmt.Sprintf("the image of volume %s is at %s instead of %s: correct the names before the next start", entry.Name, path, c.getConfiguredPath(entry)))
@@ -187,7 +157,7 @@ func (c *Catalog) ListWarnings() (warnings []string) {
 }
 
 // IsImageUnlinked reports that path, at which the image of entry was opened, leads to no file or to another one.
-func (c *Catalog) IsImageUnlinked(t *task.Task, entry Entry, path string) bool {
+func (c *imageSet) IsImageUnlinked(t *task.Task, entry Entry, path string) bool {
 	identity := c.getRecordedIdentity(entry).Identity
 	if !store.IsFileIdentity(identity) {
 		return false // A device outlives its name.
@@ -197,7 +167,7 @@ func (c *Catalog) IsImageUnlinked(t *task.Task, entry Entry, path string) bool {
 }
 
 // checkOutsideMetadata refuses an image inside the metadata directory, also through symbolic links. It blocks.
-func (c *Catalog) checkOutsideMetadata(path string) error {
+func (c *imageSet) checkOutsideMetadata(path string) error {
 	if path == "" {
 		return nil
 	}
@@ -215,13 +185,13 @@ func (c *Catalog) checkOutsideMetadata(path string) error {
 	return nil
 }
 
-func (c *Catalog) statFile(t *task.Task, path string) (info store.Info, err error) {
+func (c *imageSet) statFile(t *task.Task, path string) (info store.Info, err error) {
 	err = t.Offload(func() (err error) { info, err = c.Files.Stat(path); return err })
 	return info, err
 }
 
 // readImage opens the image at path, which no volume may have open, and passes it to read.
-func (c *Catalog) readImage(t *task.Task, path string, read func(file store.File, size int64) error) error {
+func (c *imageSet) readImage(t *task.Task, path string, read func(file store.File, size int64) error) error {
 	var file store.File
 	if err := t.Offload(func() (err error) { file, err = c.Files.Open(path, false, c.Scheduler.Executor); return err }); err != nil {
 		return err
@@ -235,7 +205,7 @@ func (c *Catalog) readImage(t *task.Task, path string, read func(file store.File
 }
 
 // isBlank reports whether the image at path holds only zeros. It stops at the first other byte.
-func (c *Catalog) isBlank(t *task.Task, path string) (isBlank bool, err error) {
+func (c *imageSet) isBlank(t *task.Task, path string) (isBlank bool, err error) {
 	err = c.readImage(t, path, func(file store.File, size int64) (err error) {
 		runOp := func(t *task.Task, op *store.Op) error { return metadata.RunOp(t, file, op) }
 		c.watchRead(path, size, func(doneBytes *atomic.Int64) { isBlank, err = holdsOnlyZeros(t, runOp, 0, size, doneBytes) })
@@ -279,4 +249,42 @@ func holdsOnlyZeros(t *task.Task, runOp func(*task.Task, *store.Op) error, offse
 		offset = list.Extents[0].Offset + int64(len(data))
 	}
 	return true, nil
+}
+
+func (c *imageSet) hasMetadata(t *task.Task, id uint64) (exists bool, err error) {
+	paths := c.Owner.ListMetadataPaths(id)
+	err = t.Offload(func() error {
+		for _, path := range paths {
+			if _, err := c.Files.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+				exists = err == nil
+				return err
+			}
+		}
+		return nil
+	})
+	return exists, err
+}
+
+func (c *imageSet) removeFiles(t *task.Task, paths []string) error {
+	return t.Offload(func() (err error) {
+		for _, path := range paths {
+			err = errors.Join(err, c.Files.Remove(path))
+		}
+		return err
+	})
+}
+
+// describeFailedRemoval advises no command, because the name of entry may be another volume's by now, even without this node's knowledge.
+func (c *imageSet) describeFailedRemoval(entry Entry) string {
+	return fmt.Sprintf("node %s could not remove or rename the files of a former volume with the name %s and ID %016x: "+
+		"correct the cause in that node's log; the next change of a volume, connection or start retries", c.Self, entry.Name, entry.ID)
+}
+
+// isDeletedImage reports that image is the file that the volume of entry has used.
+func (c *imageSet) isDeletedImage(entry Entry, image Image) bool {
+	if identity := c.getRecordedIdentity(entry).Identity; identity != "" {
+		return identity == image.Identity
+	}
+	_, isNameReused := c.file.Find(entry.Name) // Format 1 recorded no identities.
+	return !isNameReused
 }

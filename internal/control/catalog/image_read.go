@@ -28,7 +28,7 @@ func (r *imageRead) describe() string {
 }
 
 // watchRead runs read, which stores its position in doneBytes from any goroutine.
-func (c *Catalog) watchRead(path string, totalBytes int64, read func(doneBytes *atomic.Int64)) {
+func (c *imageSet) watchRead(path string, totalBytes int64, read func(doneBytes *atomic.Int64)) {
 	current := &imageRead{path: path, totalBytes: totalBytes}
 	c.reads = append(c.reads, current)
 	var logProgress func()

@@ -45,10 +45,17 @@ func TestMergeEndsDespiteConsecutiveCommands(t *testing.T) {
 		f.a.catalog.Lock.Lock(t)
 		defer f.a.catalog.Lock.Unlock()
 		err := f.a.catalog.Merge(t, f.a.Connection(), onlyAListed, onlyAListed)
-		mergedIDs = f.a.catalog.ListVolumeIDs()
+		mergedIDs = listVolumeIDs(f.a.catalog)
 		return err
 	}))
 	require.Positive(t, commandCount)
 	require.Less(t, commandCount, maxCommandCount)
-	require.Equal(t, mergedIDs, f.b.catalog.ListVolumeIDs())
+	require.Equal(t, mergedIDs, listVolumeIDs(f.b.catalog))
+}
+
+func listVolumeIDs(c *Catalog) (ids []uint64) {
+	for _, entry := range c.file.Volumes {
+		ids = append(ids, entry.ID)
+	}
+	return ids
 }

@@ -9,13 +9,13 @@ import (
 // would keep the content of its replacement from overwriting the peer's image, which may be the only copy.
 
 // wasOrigin reports that entry has adopted an image of this node, which the node has opened before.
-func (c *Catalog) wasOrigin(entry Entry) bool {
+func (c *imageSet) wasOrigin(entry Entry) bool {
 	return entry.Provisioning == admin.Adopted && entry.Origin == c.Self && entry.Identities[c.Self] != ""
 }
 
 // isOriginReplaced returns the value of entry.IsOriginReplaced for the image of check, which must not be open.
 // It also follows a volume that is ready, since a merge may undo that.
-func (c *Catalog) isOriginReplaced(t *task.Task, entry Entry, check imageCheck) bool {
+func (c *imageSet) isOriginReplaced(t *task.Task, entry Entry, check imageCheck) bool {
 	switch {
 	case entry.IsOriginReplaced || !c.wasOrigin(entry) || check.LookupErr != nil:
 		return entry.IsOriginReplaced
@@ -29,16 +29,6 @@ func (c *Catalog) isOriginReplaced(t *task.Task, entry Entry, check imageCheck) 
 }
 
 // isOriginMissing reports that the file which this node has measured for the adoption of entry is gone or shorter.
-func (c *Catalog) isOriginMissing(entry Entry, image Image) bool {
+func (c *imageSet) isOriginMissing(entry Entry, image Image) bool {
 	return entry.IsBeingAdopted() && entry.Origin == c.Self && !image.IsDevice && image.Size < entry.Size
-}
-
-// MarkOriginReplaced runs on the origin of the volume with id, as a serving primary, and keeps its adoption from finishing.
-func (c *Catalog) MarkOriginReplaced(t *task.Task, id uint64) error {
-	entry, found := c.file.FindByID(id)
-	if !found || entry.IsOriginReplaced {
-		return nil
-	}
-	entry.IsOriginReplaced = true
-	return c.disconnectOnError(c.commitEntry(t, entry))
 }

@@ -15,7 +15,7 @@ import (
 
 // checkOverlaps refuses target if the image of a new or grown volume overlaps another one.
 // It precedes the deletions of target, after which no entry names a kept image.
-func (c *Catalog) checkOverlaps(t *task.Task, target metadata.Catalog) (err error) {
+func (c *imageSet) checkOverlaps(t *task.Task, target metadata.Catalog) (err error) {
 	changed := slices.DeleteFunc(slices.Clone(target.Volumes), func(entry Entry) bool {
 		local, found := c.file.FindByID(entry.ID)
 		if found && entry.Size <= local.Size {
@@ -37,13 +37,13 @@ func (c *Catalog) checkOverlaps(t *task.Task, target metadata.Catalog) (err erro
 }
 
 // checkReplacementOverlaps refuses the image that has replaced the recorded one of entry if it overlaps another one.
-func (c *Catalog) checkReplacementOverlaps(t *task.Task, entry Entry) error {
+func (c *imageSet) checkReplacementOverlaps(t *task.Task, entry Entry) error {
 	images := c.locateImages(t, c.file.Catalog, entry)
 	return c.checkOverlap(t, c.file.With(entry), entry, c.file.Volumes, images)
 }
 
 // checkOverlap compares the image of entry with those of others, and with the metadata directory.
-func (c *Catalog) checkOverlap(t *task.Task, target metadata.Catalog, entry Entry, others []Entry, images map[uint64]Image) error {
+func (c *imageSet) checkOverlap(t *task.Task, target metadata.Catalog, entry Entry, others []Entry, images map[uint64]Image) error {
 	image := images[entry.ID]
 	regions := listUsedRegions(target, entry.ID, image)
 	var doubt error // An acceptance overrides it.

@@ -43,7 +43,7 @@ func (k imageCheck) isRecognized() bool {
 }
 
 // inspectImage refuses an image that can never be the one of entry. It neither reads nor writes it.
-func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image) (check imageCheck, err error) {
+func (c *imageSet) inspectImage(t *task.Task, entry Entry, image Image) (check imageCheck, err error) {
 	check = imageCheck{Image: image, recordedIdentity: entry.Identities[c.Self]}
 	if image.LookupErr != nil {
 		return check, nil // OpenFiles refuses it.
@@ -63,7 +63,7 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image) (check im
 }
 
 // checkImageForOpen refuses a foreign image of a volume that has metadata.
-func (c *Catalog) checkImageForOpen(t *task.Task, entry Entry, image Image) (imageCheck, error) {
+func (c *imageSet) checkImageForOpen(t *task.Task, entry Entry, image Image) (imageCheck, error) {
 	k, err := c.inspectImage(t, entry, image)
 	if err != nil || !k.exists || k.LookupErr != nil || k.isRecognized() {
 		return k, err
@@ -85,7 +85,7 @@ func (c *Catalog) checkImageForOpen(t *task.Task, entry Entry, image Image) (ima
 }
 
 // checkImageForCreation refuses a foreign image of a volume that has no metadata.
-func (c *Catalog) checkImageForCreation(t *task.Task, entry Entry, image Image) (imageCheck, error) {
+func (c *imageSet) checkImageForCreation(t *task.Task, entry Entry, image Image) (imageCheck, error) {
 	k, err := c.inspectImage(t, entry, image)
 	isNew := k.recordedIdentity == ""
 	// Only a running command overwrites an unfinished volume. A node that has missed all of it
@@ -117,7 +117,7 @@ func (c *Catalog) checkImageForCreation(t *task.Task, entry Entry, image Image) 
 }
 
 // requireBlank returns refusal unless the image holds only zeros.
-func (c *Catalog) requireBlank(t *task.Task, k imageCheck, refusal error) (_ imageCheck, err error) {
+func (c *imageSet) requireBlank(t *task.Task, k imageCheck, refusal error) (_ imageCheck, err error) {
 	k.isBlank, err = c.isBlank(t, k.Path)
 	switch {
 	case err != nil:
@@ -148,7 +148,7 @@ func adviseAcceptance(path string) string {
 	return fmt.Sprintf("correct the path, or let twindisk use and overwrite it with `twindisk volume accept-image %s`", path)
 }
 
-func (c *Catalog) describeTransientIdentity(path string) string {
+func (c *imageSet) describeTransientIdentity(path string) string {
 	return fmt.Sprintf("%s on node %s has no unique WWID, UUID or serial number: give it one, "+
 		"or run `twindisk volume accept-image %[1]s` before each first use after a reboot", path, c.Self)
 }

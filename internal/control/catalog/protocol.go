@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"twindisk/internal/base/block"
@@ -199,4 +200,30 @@ func (c *Catalog) applyOnPeer(t *task.Task, connection *peer.Connection, listed 
 		c.storeIfDue(t)
 	}
 	return nil
+}
+
+// findImageOwners returns replica.ImageOwners for peerVolumes. Only this node can tell that two of its paths lead to one image.
+func (c *Catalog) findImageOwners(t *task.Task, peerVolumes []Entry) (map[uint64]string, error) {
+	unknown := slices.DeleteFunc(slices.Clone(peerVolumes), func(entry Entry) bool {
+		_, isDeleted := c.file.FindTombstone(entry.ID)
+		return isDeleted || c.HasVolume(entry.ID)
+	})
+	if len(unknown) == 0 {
+		return nil, nil
+	}
+	images, owners := c.locateImages(t, c.file.Catalog, unknown...), map[uint64]string{}
+	for _, entry := range unknown {
+		image := images[entry.ID]
+		for _, own := range c.file.Volumes {
+			ownImage := images[own.ID]
+			if err := cmp.Or(image.LookupErr, ownImage.LookupErr); err != nil {
+				c.mergeErr = fmt.Errorf("volume %s on node %s: %w", entry.Name, c.Self, err)
+				return nil, c.mergeErr
+			}
+			if image.exists && ownImage.exists && image.Instance == ownImage.Instance {
+				owners[entry.ID] = own.Name
+			}
+		}
+	}
+	return owners, nil
 }

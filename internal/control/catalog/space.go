@@ -10,7 +10,6 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/control/peer"
 	replicas "twindisk/internal/storage/replica"
 )
 
@@ -23,22 +22,8 @@ const (
 	maxReserveBytes = 1 << 30
 )
 
-// checkSpaceEverywhere checks entry on this node and on a connected peer, before either changes a file.
-func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
-	connection := c.Owner.GetConnection()
-	if err := c.checkSpace(t, entry); err != nil || !connection.IsReady() {
-		return err
-	}
-	// The end of the connection does not prevent the change.
-	var refusal *peer.RemoteError
-	if _, err := checkSpaceProcedure.Call(t, connection, entry); errors.As(err, &refusal) {
-		return errors.New(refusal.Message)
-	}
-	return nil
-}
-
 // checkSpace refuses entry unless it fits beside the other volumes that are being initialized.
-func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
+func (c *imageSet) checkSpace(t *task.Task, entry Entry) error {
 	requiredBytes, medium := c.countUnallocated(t, entry)
 	if requiredBytes == 0 {
 		return nil
@@ -66,7 +51,7 @@ func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
 }
 
 // GetUsableBytes returns the space that images may allocate in the file system of path. It needs no lock.
-func (c *Catalog) GetUsableBytes(t *task.Task, path string) (int64, error) {
+func (c *imageSet) GetUsableBytes(t *task.Task, path string) (int64, error) {
 	var freeBytes int64
 	if err := t.Offload(func() (err error) { freeBytes, err = c.Files.GetFreeBytes(path); return err }); err != nil {
 		return 0, fmt.Errorf("read the free space of %s on node %s: %w", path, c.Self, err)
@@ -80,7 +65,7 @@ func needsAllocation(entry Entry) bool {
 }
 
 // countUnallocated returns the bytes that the initialization of entry has yet to allocate in a file system, and its medium if that is known.
-func (c *Catalog) countUnallocated(t *task.Task, entry Entry) (unallocatedBytes int64, medium string) {
+func (c *imageSet) countUnallocated(t *task.Task, entry Entry) (unallocatedBytes int64, medium string) {
 	if !needsAllocation(entry) {
 		return 0, ""
 	}

@@ -13,7 +13,7 @@ import (
 // store may have been interrupted, so only the replica's own state can tell.
 
 // hasUnusedMetadata reports that the metadata of the ready volume of entry is what an interrupted creation has left. It then counts as missing.
-func (c *Catalog) hasUnusedMetadata(t *task.Task, entry Entry, image Image) (bool, error) {
+func (c *volumeSet) hasUnusedMetadata(t *task.Task, entry Entry, image Image) (bool, error) {
 	if local, _ := c.file.FindByID(entry.ID); entry.ReadySize == 0 || local.ReadySize > 0 || !image.exists {
 		return false, nil
 	}
@@ -31,17 +31,17 @@ func (c *Catalog) hasUnusedMetadata(t *task.Task, entry Entry, image Image) (boo
 
 // isFinishedOnPeer reports that a replica which is unfinished here must take the content of entry from the peer,
 // which has served alone.
-func (c *Catalog) isFinishedOnPeer(entry Entry) bool {
+func (c *volumeSet) isFinishedOnPeer(entry Entry) bool {
 	return entry.ReadySize > 0 && slices.Contains(c.peerCurrentIDs, entry.ID)
 }
 
 // isSupersededBy reports that entry has finished the creation or import that is unfinished in this node's entry local.
-func (c *Catalog) isSupersededBy(local, entry Entry) bool {
+func (c *volumeSet) isSupersededBy(local, entry Entry) bool {
 	return entry.ReadySize > 0 && (local.IsUnfinishedOn(c.Self) || local.IsImporting && !entry.IsImporting)
 }
 
 // reopenVolume opens a volume that has metadata, and that the catalog has not opened.
-func (c *Catalog) reopenVolume(t *task.Task, entry Entry, image Image) (*openedVolume, error) {
+func (c *volumeSet) reopenVolume(t *task.Task, entry Entry, image Image) (*openedVolume, error) {
 	v, err := c.openVolume(t, entry, image, false)
 	if err != nil {
 		return nil, err
