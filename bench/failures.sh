@@ -157,3 +157,37 @@ measure_resync() {
   get_status a "{sync_ms: ($seconds * 1000), mb_per_second: (.resync.copied_bytes / 1e6 / $seconds)} | tojson"
   verify_copies >&2
 }
+
+# measure_rebuild idle|loaded PROFILE [GUEST_FLAG...] times the first copy to a secondary whose disk was replaced.
+measure_rebuild() {
+  local start_ms seconds data_directory=$run_directory/pair0/b latencies={}
+  require_value MODE "$1" 'idle|loaded'
+  target_flags=("${target_flags[@]:0:2}")
+  start_guests uniform --touched "${REBUILD_BYTES:-2GiB}" --warmup 0s --duration 10ms
+  wait_for_guests
+  exclude_secondary
+  kill_node b
+  [[ -z $loop_directory ]] || data_directory=$loop_directory/disks/b
+  rm -rf -- "$data_directory"/{metadata,volumes} "$run_directory"/pair0/b/volatile/*
+  sync --file-system -- "$data_directory"
+  if [[ $1 == loaded ]]; then
+    start_guests "${@:2}" --prefill=false --any-initial-data --duration 1h
+    wait_until has_warmed_up
+    sleep $(((MEASURED_SECONDS + 1) / 2))
+  fi
+  start_node b
+  wait_for_message 'resync started'
+  [[ $1 == idle ]] || start_phase rebuild
+  TIMEOUT_SECONDS=600 wait_for_message "$RESYNC_END_MESSAGE"
+  if [[ $1 == loaded ]]; then
+    kill -USR1 "$guest_pid"
+    wait_for_guests
+    latencies=$(convert_result '.segments | map(.write)
+      | {p99: .[1].p99_us, p999: .[1].p999_us, resync_ratio: (.[1].p99_us / .[0].p99_us)}' "$run_directory/result.json")
+  fi
+  start_ms=$(get_message_time_ms 'resync started')
+  seconds="($(($(get_message_time_ms "$RESYNC_END_MESSAGE") - start_ms)) / 1000)"
+  get_status a "{mb_per_second: (.resync.copied_bytes / 1e6 / $seconds)} + $latencies | tojson"
+  wait_for_status .would_take_over
+  verify_copies >&2
+}

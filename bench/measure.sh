@@ -5,6 +5,7 @@
 # Usage: measure.sh SYSTEM guest|degraded PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM failure crash|silence|takeover|restart|outage PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM resync PROFILE [GUEST_FLAG...]
+#        measure.sh SYSTEM rebuild idle|loaded PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM lossy PERCENT PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM fio [FIO_OPTION...]
 #        measure.sh SYSTEM idle
@@ -24,7 +25,7 @@ source "$BENCH_DIRECTORY/failures.sh"
 
 readonly warmup_seconds=1
 system=${1:-} load=${2:-} storage=${STORAGE:-tmpfs} protocol=${PROTOCOL:-vhost-user}
-require_value LOAD "$load" 'guest|degraded|failure|resync|lossy|fio|idle'
+require_value LOAD "$load" 'guest|degraded|failure|resync|rebuild|lossy|fio|idle'
 require_storage "$storage"
 shift 2
 [[ $load != lossy ]] || ip link set lo mtu 1500 up

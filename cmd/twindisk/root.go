@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newTopCommand(),
 		newVolumeCommand(),
 		newVerifyCommand(),
+		newResyncCommand(),
 		newRepairCommand(),
 		newAcknowledgeCommand(),
 		newSwitchoverCommand(),

@@ -124,9 +124,14 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 	if status.Rejoin != nil {
 		fmt.Fprintf(table, "Comparison:\t%s\n", describeComparison(*status.Rejoin))
 	}
-	if resync := status.Resync; resync.Running {
-		fmt.Fprintf(table, "Resync:\t%s copied; %s of %s scanned, including holes; %s left at this rate\n",
-			formatBytes(resync.CopiedBytes), formatBytes(resync.DoneBytes), formatBytes(resync.TotalBytes), formatSeconds(resync.ETASeconds))
+	if resync := status.Resync; resync.Rate > 0 {
+		fmt.Fprintf(table, "Resync:\t%s copied; %s left at %s/s\n",
+			formatBytes(resync.CopiedBytes), formatSeconds(resync.ETASeconds), formatBytes(int64(resync.Rate)))
+	} else if resync.Running {
+		fmt.Fprintf(table, "Resync:\t%s copied; no estimate yet\n", formatBytes(resync.CopiedBytes))
+	}
+	if status.Resync.MinRate > 0 {
+		fmt.Fprintf(table, "Minimum resync rate:\t%s\n", formatMinRate(status.Resync.MinRate))
 	}
 	for _, images := range status.Unchecked {
 		fmt.Fprintf(table, "Unchecked:\t%d images on node %s; %s of %s checked, including holes; keep both nodes running\n",

@@ -14,7 +14,7 @@ import (
 
 func TestCancelledAdoptionOverwritesNothingFurther(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		const path, blockCount = "/adopted.raw", 4096
+		const path, blockCount = "/adopted.raw", 8192
 		c.isIdle = true
 		c.histories["adopted"] = history{}
 		for _, id := range bothNodes {

@@ -109,11 +109,15 @@ func (s Status) IsChecking() bool { return len(s.Unchecked) > 0 || s.DeferredVol
 
 // ResyncStatus describes the running resync, or else the last one.
 type ResyncStatus struct {
-	Running     bool    `json:"running"`
-	TotalBytes  int64   `json:"total_bytes"`
-	DoneBytes   int64   `json:"done_bytes"`
-	CopiedBytes int64   `json:"copied_bytes"`
-	ETASeconds  float64 `json:"eta_seconds"`
+	Running     bool  `json:"running"`
+	TotalBytes  int64 `json:"total_bytes"`
+	DoneBytes   int64 `json:"done_bytes"`
+	CopiedBytes int64 `json:"copied_bytes"`
+	// Rate is the recent progress in bytes per second, without holes. It and ETASeconds are 0 until there is some.
+	Rate       float64 `json:"rate"`
+	ETASeconds float64 `json:"eta_seconds"`
+	// MinRate is the latest argument of Service.SetResyncMinRate.
+	MinRate int64 `json:"min_rate"`
 }
 
 // UncheckedImages describes the images of one node that may lack writes, because they have yet to be read in full.
@@ -249,6 +253,8 @@ type Service interface {
 	DeleteVolume(ctx context.Context, name string) error
 	// SetVolumeLimits changes a volume's limits on both nodes.
 	SetVolumeLimits(ctx context.Context, change LimitChange) error
+	// SetResyncMinRate gives resyncs and image checks at least rate bytes per second, or with 0 a share of the disks.
+	SetResyncMinRate(ctx context.Context, rate int64) error
 	// GetStatistics returns the counters of the volumes that this node serves, sorted by name.
 	GetStatistics(ctx context.Context) ([]VolumeStatistics, error)
 	// CreateSnapshots fixes the volumes of spec at one instant.

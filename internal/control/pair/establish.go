@@ -52,6 +52,7 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 		return err
 	}
 	p.startMirroring(s)
+	minRateNotification.Send(s.Connection, p.scanPacer.GetMinRate())
 	return nil
 }
 

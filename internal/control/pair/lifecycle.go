@@ -106,6 +106,9 @@ func (p *Pair) startMembership(t *task.Task) error {
 		if err == nil {
 			p.takeoverRegion, err = options.Volatile.Map("takeover-timeout", takeoverRegionSize)
 		}
+		if err == nil {
+			err = p.openMinRate()
+		}
 		return err
 	})
 	if err != nil {

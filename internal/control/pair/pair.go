@@ -131,6 +131,7 @@ type Pair struct {
 	peerRegion     membership.PeerRegion
 	revisionRegion []byte
 	takeoverRegion []byte
+	minRateRegion  []byte
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
@@ -227,6 +228,7 @@ func New(options Options) *Pair {
 	p.registerHandlers()
 	p.registerHostHandlers()
 	p.registerRejoinHandlers()
+	minRateNotification.Handle(&p.registry, func(_ *peer.Connection, rate int64) { p.storeMinRate(rate) })
 	p.createVerifier()
 	return p
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
@@ -25,8 +24,6 @@ import (
 const (
 	// comparisonParallelism bounds the images that are compared at once.
 	comparisonParallelism = 8
-	// maxChunkInterval is the time for one rejoin.Chunk at the lowest rate to which guests can slow the comparison.
-	maxChunkInterval = 12 * time.Millisecond
 )
 
 // The diverged node calls these procedures.
@@ -61,8 +58,8 @@ func (p *Pair) registerRejoinHandlers() {
 }
 
 func (p *Pair) handleReadChunk(t *task.Task, c *peer.Connection, request chunkRequest) (rejoin.Chunk, error) {
-	grant := p.scanPacer.Acquire(t, p.Scheduler, rejoin.ChunkSize, func() bool { return c.Err() != nil })
-	defer p.scanPacer.Release(grant, maxChunkInterval)
+	grant := p.scanPacer.Acquire(t, p.Scheduler, rejoin.ChunkSize, true, func() bool { return c.Err() != nil })
+	defer p.scanPacer.Release(grant)
 	v := p.findVolume(request.VolumeID)
 	if v == nil || v.IsOffline() {
 		return rejoin.Chunk{Offset: request.DataOffset}, nil

@@ -22,17 +22,10 @@ const (
 	firstProgressDelay = 20 * time.Millisecond
 )
 
-type resyncProgress struct {
-	isRunning, isFinished bool
-	startedAt             time.Duration
-	totalBytes            int64
-	statistics            *scan.Statistics
-}
-
 // runResync compares the blocks in which the copies may differ, beside the guests.
 func (p *Pair) runResync(t *task.Task, s *session) error {
 	followsInterruption := p.resync.statistics != nil && !p.resync.isFinished
-	p.resync = resyncProgress{isRunning: true, startedAt: p.Now(), totalBytes: p.countUnsynced(t), statistics: &scan.Statistics{}}
+	p.resync = resyncProgress{isRunning: true, totalBytes: p.countUnsynced(t), statistics: &scan.Statistics{}}
 	statistics := p.resync.statistics
 	p.announceResyncState()
 	defer func() {
@@ -47,6 +40,9 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 		if err := p.scanUnsyncedHoles(t, s, statistics); err != nil {
 			return err
 		}
+	}
+	if err := p.skipHoles(t, s, statistics); err != nil {
+		return err
 	}
 	var lastAttemptAt time.Duration
 	for {
@@ -88,8 +84,20 @@ func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastA
 // scanUnsyncedHoles reconciles the blocks that free space on the peer, in all volumes. The first copy that does not fit ends the session.
 func (p *Pair) scanUnsyncedHoles(t *task.Task, s *session, statistics *scan.Statistics) error {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.entry.Provisioning == admin.Thick })
-	spec := scan.Spec{Selection: scan.UnsyncedBlocks, OnlyLocalHoles: true, Job: replication.Job{Seed: p.options.Random.Uint64()}}
+	spec := scan.Spec{Selection: scan.UnsyncedHoles, Job: replication.Job{Seed: p.options.Random.Uint64()}}
 	return p.scanComparable(t, s, volumes, spec, statistics)
+}
+
+// skipHoles precedes the copies of the volumes that are mostly unsynced, so that only data counts for the time left.
+func (p *Pair) skipHoles(t *task.Task, s *session, statistics *scan.Statistics) error {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return 2*v.unsyncedCount*block.Size < v.entry.Size })
+	spec := scan.Spec{Selection: scan.SharedHoles, Job: replication.Job{Seed: p.options.Random.Uint64()}}
+	if err := p.scanComparable(t, s, volumes, spec, statistics); err != nil {
+		return err
+	}
+	sizeBytes := p.countUnsynced(t)
+	p.resync.startEstimate(unsyncedSample{p.Now(), sizeBytes})
+	return nil
 }
 
 // scanComparable runs spec on those of volumes that can be compared, and leaves unsettled blocks to a later scan.
@@ -166,6 +174,7 @@ func (p *Pair) countUnsynced(t *task.Task) int64 {
 		v.unsyncedCount, v.hasDeferred, v.hasProgress = count, hasDeferred, hasProgress
 		return err
 	})
+	p.resync.addSample(unsyncedSample{p.Now(), p.getUnsyncedBytes()})
 	return p.getUnsyncedBytes()
 }
 
@@ -174,22 +183,6 @@ func (p *Pair) getUnsyncedBytes() (total int64) {
 		total += v.unsyncedCount * block.Size
 	}
 	return total
-}
-
-func (p *Pair) getResyncStatus() admin.ResyncStatus {
-	progress := &p.resync
-	if progress.statistics == nil {
-		return admin.ResyncStatus{}
-	}
-	remaining := min(p.getUnsyncedBytes(), progress.totalBytes)
-	status := admin.ResyncStatus{
-		Running: progress.isRunning, TotalBytes: progress.totalBytes,
-		DoneBytes: progress.totalBytes - remaining, CopiedBytes: progress.statistics.CopiedBytes.Load(),
-	}
-	if status.Running && status.DoneBytes > 0 {
-		status.ETASeconds = (p.Now() - progress.startedAt).Seconds() * float64(remaining) / float64(status.DoneBytes)
-	}
-	return status
 }
 
 // scanVolume runs spec on v until the session ends. Without a session it runs until
@@ -204,7 +197,7 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, s
 	spec.Job.Origin = v.getOrigin()
 	isCancelled := spec.IsCancelled
 	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
-	spec.Pacer = p.scanPacer
+	spec.Pacer, spec.IsUrgent = p.scanPacer, spec.IsUrgent || spec.Selection != scan.AllBlocks
 	runScan := func(t *task.Task) error {
 		if s != nil && v.linkedIn != s {
 			// The volume is being created, and holds nothing yet.

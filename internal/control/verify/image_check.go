@@ -19,6 +19,9 @@ import (
 // checkParallelism bounds the volumes that are checked at once, and the reads of one volume's newest writes.
 const checkParallelism = 8
 
+// A volume's steps double, up to maxStepSliceCount, while they take less than stepDuration. Holes then cost few steps.
+const maxStepSliceCount, stepDuration = 128, 50 * time.Millisecond
+
 var (
 	imageNotification   = peer.Notification[imageUpdate]{Name: "verify.image"}
 	finishStepProcedure = peer.Procedure[checkStep, peer.Empty]{Name: "verify.finish-step"}
@@ -30,10 +33,11 @@ type imageUpdate struct {
 	State    *imageState `json:"state"`
 }
 
-// checkStep is the reading of one slice of a volume, on the primary and on a connected secondary.
+// checkStep is the reading of adjacent slices of a volume, on the primary and on a connected secondary.
 type checkStep struct {
 	VolumeID uint64 `json:"volume_id"`
-	Slice    int64  `json:"slice"`
+	// Slices is empty for the blocks of the newest writes, which precede all slices.
+	Slices rangeset.Range `json:"slices"`
 	// Rounds holds the round of each node's image at the start of the step, or 0 for a checked image.
 	Rounds [2]uint64 `json:"rounds"`
 }
@@ -49,12 +53,15 @@ type ImageChecker struct {
 	lastRound      uint64
 	// running holds the IDs of the volumes that have a step in progress.
 	running map[uint64]bool
-	retryAt time.Duration
+	// stepSliceCounts bounds the next step of each volume.
+	stepSliceCounts map[uint64]int64
+	retryAt         time.Duration
 }
 
 // NewImageChecker returns the checker of the node self, which stops with scheduler.
 func NewImageChecker(scheduler *Scheduler, self block.NodeID) *ImageChecker {
 	c := &ImageChecker{Scheduler: scheduler, self: self, images: [2]map[uint64]*imageState{{}, {}}, running: map[uint64]bool{}}
+	c.stepSliceCounts = map[uint64]int64{}
 	imageNotification.Handle(scheduler.options.Registry, c.handleUpdate)
 	finishStepProcedure.Handle(scheduler.options.Registry, func(_ *task.Task, _ *peer.Connection, step checkStep) (peer.Empty, error) {
 		c.finishStep(step)
@@ -243,7 +250,8 @@ func (c *ImageChecker) getMostUrgent(volume Volume) *imageState {
 }
 
 func (c *ImageChecker) runStep(t *task.Task, connection *peer.Connection, volume Volume) error {
-	step := checkStep{VolumeID: volume.ID, Slice: c.getMostUrgent(volume).chooseSlice()}
+	startedAt, maxCount := c.options.Tasks.Now(), max(c.stepSliceCounts[volume.ID], 1)
+	step := checkStep{VolumeID: volume.ID, Slices: c.getMostUrgent(volume).chooseSlices(maxCount)}
 	var ranges []rangeset.Range
 	for node, images := range c.images {
 		state := images[volume.ID]
@@ -257,12 +265,16 @@ func (c *ImageChecker) runStep(t *task.Task, connection *peer.Connection, volume
 			}
 		}
 	}
-	if step.Slice != newestWritesSlice {
-		ranges = []rangeset.Range{{First: step.Slice * checkSliceBlocks, Count: checkSliceBlocks}}
+	if step.Slices.Count > 0 {
+		ranges = []rangeset.Range{{First: step.Slices.First * checkSliceBlocks, Count: step.Slices.Count * checkSliceBlocks}}
 	}
 	err := task.ForEach(t, ranges, checkParallelism, func(t *task.Task, blocks rangeset.Range) error {
 		return c.checkRange(t, connection, volume, blocks)
 	})
+	c.stepSliceCounts[volume.ID] = 1
+	if err == nil && c.options.Tasks.Now()-startedAt < stepDuration {
+		c.stepSliceCounts[volume.ID] = min(2*step.Slices.Count, maxStepSliceCount)
+	}
 	if err == nil && step.Rounds[c.self.Peer()] != 0 {
 		_, err = finishStepProcedure.Call(t, connection, step)
 	}
@@ -277,6 +289,7 @@ func (c *ImageChecker) runStep(t *task.Task, connection *peer.Connection, volume
 func (c *ImageChecker) checkRange(t *task.Task, connection *peer.Connection, volume Volume, blocks rangeset.Range) error {
 	job := replication.Job{Seed: c.options.Random.Uint64(), LocalOnly: connection == nil}
 	spec := scan.Spec{Blocks: blocks.Intersect(rangeset.Range{Count: volume.BlockCount}), Job: job, IsCancelled: c.isPaused}
+	spec.IsUrgent = true
 	if spec.Blocks.Count == 0 {
 		return nil
 	}
@@ -308,11 +321,8 @@ func (c *ImageChecker) finishStep(step checkStep) {
 	if state == nil || state.Round != step.Rounds[c.self] {
 		return
 	}
-	if step.Slice == newestWritesSlice {
-		state.HasCheckedNewestWrites = true
-	} else {
-		state.Slices.Remove(rangeset.Range{First: step.Slice, Count: 1})
-	}
+	state.HasCheckedNewestWrites = state.HasCheckedNewestWrites || step.Slices.Count == 0
+	state.Slices.Remove(step.Slices)
 	if state.Slices.IsEmpty() {
 		state = c.repeatRound(state)
 	}

@@ -11,9 +11,6 @@ import (
 // checkSliceBlocks is the unit of an image check's progress, and so bounds what an interruption repeats.
 const checkSliceBlocks = 256 << 20 / block.Size
 
-// newestWritesSlice stands for the blocks of an image's newest writes, which precede all slices.
-const newestWritesSlice = -1
-
 // imageState is the progress of the check of one unchecked image.
 type imageState struct {
 	// Round changes whenever the whole image becomes unchecked, which voids the steps that are running.
@@ -67,16 +64,16 @@ func (s *imageState) getPriority() int {
 	return 1
 }
 
-// chooseSlice returns the next slice: the newest writes, then the slices around them, and then the lowest.
-func (s *imageState) chooseSlice() int64 {
+// chooseSlices returns up to maxCount slices: none for the newest writes, then those around them, and then the lowest.
+func (s *imageState) chooseSlices(maxCount int64) rangeset.Range {
 	if !s.HasCheckedNewestWrites {
-		return newestWritesSlice
+		return rangeset.Range{}
 	}
 	isUnchecked := func(index int64) bool { return s.Slices.Contains(index / checkSliceBlocks) }
 	if position := slices.IndexFunc(s.NewestWrites, isUnchecked); position >= 0 {
-		return s.NewestWrites[position] / checkSliceBlocks
+		return rangeset.Range{First: s.NewestWrites[position] / checkSliceBlocks, Count: 1}
 	}
-	return s.Slices.FindRun(0, 1).First
+	return s.Slices.FindRun(0, maxCount)
 }
 
 // countUncheckedBlocks returns the part of volume that has yet to be read.

@@ -119,6 +119,10 @@ func (s *service) SetVolumeLimits(ctx context.Context, change admin.LimitChange)
 	})
 }
 
+func (s *service) SetResyncMinRate(ctx context.Context, rate int64) error {
+	return s.runCommand(ctx, nil, func(*task.Task, admin.Operation) error { return s.pair.SetResyncMinRate(rate) })
+}
+
 func (s *service) GetStatistics(context.Context) ([]admin.VolumeStatistics, error) {
 	volumes, _ := s.frontend.recorder.ReadStatistics()
 	return volumes, nil

@@ -83,6 +83,11 @@ func (c *Client) SetVolumeLimits(ctx context.Context, change admin.LimitChange) 
 	return c.call(ctx, methodSetVolumeLimits, change, nil, &empty{})
 }
 
+// SetResyncMinRate implements admin.Service.
+func (c *Client) SetResyncMinRate(ctx context.Context, rate int64) error {
+	return c.call(ctx, methodSetResyncMinRate, rate, nil, &empty{})
+}
+
 // GetStatistics implements admin.Service.
 func (c *Client) GetStatistics(ctx context.Context) (volumes []admin.VolumeStatistics, err error) {
 	err = c.call(ctx, methodGetStatistics, empty{}, nil, &volumes)

@@ -22,6 +22,7 @@ const (
 	methodResizeVolume       = "resize-volume"
 	methodDeleteVolume       = "delete-volume"
 	methodSetVolumeLimits    = "set-volume-limits"
+	methodSetResyncMinRate   = "set-resync-min-rate"
 	methodGetStatistics      = "get-statistics"
 	methodCreateSnapshots    = "create-snapshots"
 	methodDeleteSnapshots    = "delete-snapshots"

@@ -92,6 +92,9 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	addMethod(r, methodSetVolumeLimits, func(ctx context.Context, change admin.LimitChange, _ progressFunc) (empty, error) {
 		return empty{}, service.SetVolumeLimits(ctx, change)
 	})
+	addMethod(r, methodSetResyncMinRate, func(ctx context.Context, rate int64, _ progressFunc) (empty, error) {
+		return empty{}, service.SetResyncMinRate(ctx, rate)
+	})
 	addMethod(r, methodGetStatistics, func(ctx context.Context, _ empty, _ progressFunc) ([]admin.VolumeStatistics, error) {
 		return service.GetStatistics(ctx)
 	})

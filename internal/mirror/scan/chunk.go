@@ -29,7 +29,7 @@ var buffers = sync.Pool{New: func() any { return (*chunkBuffer)(bufferpool.Alloc
 
 // expectsEqualCopies reports that most blocks will need no decision.
 func (s *scanner) expectsEqualCopies() bool {
-	return s.Selection != UnsyncedBlocks && s.Job.Origin == nil && s.unscreenedCount == 0
+	return s.Selection != UnsyncedBlocks && s.Selection != UnsyncedHoles && s.Job.Origin == nil && s.unscreenedCount == 0
 }
 
 // chooseChunkBlocks returns the size limit of the next chunk. Each chunk wakes a thread on both nodes.

@@ -19,8 +19,10 @@ const (
 	// After stallTimeout without progress, the chunks in flight count as hung, and no longer delay those of other scans.
 	// It also bounds the gap after a chunk.
 	stallTimeout = time.Second
-	// initialWindow applies until the first chunks have shown what their minimum rate needs.
+	// initialWindow applies until the first chunks have shown how long they take.
 	initialWindow = 1.0 / 8
+	// Urgent scans make up for at most maxArrears in which they have stayed below their minimum rate.
+	maxArrears = 100 * time.Millisecond
 )
 
 // Pacer admits the chunks of all scans of one node, in the order of their arrival. It is safe for concurrent use.
@@ -32,8 +34,14 @@ type Pacer struct {
 	idleWindow         float64
 	polledAt, activeAt time.Duration
 
+	// Unless minRate is 0, urgent scans get that many bytes per second beside the window, their next chunk at owedAt.
+	minRate float64
+	owedAt  time.Duration
+	// owedLoad is the weight of those chunks in flight.
+	owedLoad float64
+
 	waiters []*waiter
-	// load is the weight of the grants of this generation that are in flight.
+	// load is the weight of the other grants of this generation that are in flight.
 	load       float64
 	generation int
 	// progressAt dates the latest release, or the grant that followed it. The next grant follows gapEnd.
@@ -50,10 +58,9 @@ type Grant struct {
 	weight     float64
 	startedAt  time.Duration
 	generation int
-	// hasNoDeadline means that the scan has no rate of its own.
-	hasNoDeadline bool
-	// isScattered means that the work is a resync's batch of scattered blocks.
-	isScattered bool
+	sizeBytes  int64
+	// isUrgent is Spec.IsUrgent, and isOwed means that the grant is a part of the minimum rate.
+	isUrgent, isOwed bool
 }
 
 // waiter is a call of Acquire. The pacer's mutex guards its grant, which starts once isGranted is set.
@@ -70,13 +77,27 @@ func NewPacer(guests *latency.Meter) *Pacer {
 	return &Pacer{guests: guests, control: windowControl{window: initialWindow, isPaused: true}, idleWindow: minIdleWindow, activeAt: -idleTimeout}
 }
 
+// SetMinRate gives urgent scans rate bytes per second, however that affects the guests. With 0 they get a share of the disk instead.
+func (p *Pacer) SetMinRate(rate int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.minRate, p.owedAt = float64(rate), 0
+}
+
+// GetMinRate returns the latest argument of SetMinRate.
+func (p *Pacer) GetMinRate() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return int64(p.minRate)
+}
+
 // getWeight returns the number of chunks for which work on sizeBytes counts.
 func getWeight(sizeBytes int64) float64 { return max(float64(sizeBytes)/block.MaxChunkSize, 1) }
 
 // Acquire waits until t, a task of scheduler, may read or copy sizeBytes. It returns
 // the zero Grant if shouldGiveUp, which it calls on that scheduler after each Tick, returns true.
-func (p *Pacer) Acquire(t *task.Task, scheduler *task.Scheduler, sizeBytes int64, shouldGiveUp func() bool) Grant {
-	w := &waiter{Grant: Grant{scheduler: scheduler, weight: getWeight(sizeBytes)}}
+func (p *Pacer) Acquire(t *task.Task, scheduler *task.Scheduler, sizeBytes int64, isUrgent bool, shouldGiveUp func() bool) Grant {
+	w := &waiter{Grant: Grant{scheduler: scheduler, weight: getWeight(sizeBytes), sizeBytes: sizeBytes, isUrgent: isUrgent}}
 	p.mutex.Lock()
 	p.waiters = append(p.waiters, w)
 	p.dispatch(scheduler, w)
@@ -98,9 +119,8 @@ func (p *Pacer) endWait(w *waiter, givesUp bool) bool {
 	return givesUp || w.isGranted
 }
 
-// Release follows the work that grant has permitted, on the same scheduler. At the
-// scan's minimum rate, that work and the gap after it would last for maxInterval.
-func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
+// Release follows the work that grant has permitted, on the same scheduler.
+func (p *Pacer) Release(grant Grant) {
 	if grant.scheduler == nil {
 		return
 	}
@@ -111,13 +131,17 @@ func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
 	}
 	now := grant.scheduler.Now()
 	duration := now - grant.startedAt
-	p.load, p.progressAt, p.settledAt = p.load-grant.weight, now, now+min(duration, stallTimeout)
-	if !grant.hasNoDeadline {
-		p.control.deadlineSampleCount = pausePeriod
+	p.progressAt = now
+	if grant.isOwed {
+		p.owedLoad -= grant.weight
+	} else {
+		p.load, p.settledAt = p.load-grant.weight, now+min(duration, stallTimeout)
 	}
-	p.control.noteChunk(duration, grant.weight*float64(duration)/float64(maxInterval), grant.isScattered)
+	if !grant.isOwed && grant.sizeBytes > 0 {
+		p.control.noteChunk(duration, grant.isUrgent && p.minRate == 0)
+	}
 	switch {
-	case !p.isIdle(now):
+	case !p.isIdle(now) && !grant.isOwed:
 		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/p.control.getWindow()-1)), stallTimeout)
 	case duration <= maxIdleChunkDuration:
 		p.idleWindow = min(p.idleWindow+grant.weight, maxWindow)
@@ -131,11 +155,11 @@ func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
 func (p *Pacer) Tick(scheduler *task.Scheduler) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.load > 0 && scheduler.Now() > p.progressAt+stallTimeout+2*p.control.withoutScans.p99.typical {
-		p.load = 0
+	if p.load+p.owedLoad > 0 && scheduler.Now() > p.progressAt+stallTimeout+2*p.control.withoutScans.p99.typical {
+		p.load, p.owedLoad = 0, 0
 		p.generation++
 	}
-	if p.load == 0 && len(p.waiters) == 0 {
+	if p.load+p.owedLoad == 0 && len(p.waiters) == 0 {
 		p.idleWindow = minIdleWindow
 	}
 	p.dispatch(scheduler, nil)
@@ -173,6 +197,8 @@ func (p *Pacer) dispatch(scheduler *task.Scheduler, caller *waiter) {
 	isIdle, window := p.isIdle(now), p.control.getWindow()
 	if isIdle {
 		window = p.idleWindow
+	} else if p.minRate > 0 {
+		p.dispatchOwed(scheduler, caller, now)
 	}
 	for len(p.waiters) > 0 {
 		next := p.waiters[0]
@@ -188,14 +214,39 @@ func (p *Pacer) dispatch(scheduler *task.Scheduler, caller *waiter) {
 			p.startTimer(scheduler, now, p.gapEnd)
 			return
 		}
-		if p.load == 0 {
-			p.progressAt = now
+		p.startWaiter(0, caller, now)
+		p.load, p.control.sample.hasChunks = p.load+next.weight, true
+	}
+}
+
+// dispatchOwed starts the urgent waiters that are due at the minimum rate. They run during the pauses too, so the
+// window answers only to what further chunks add to the guests' latency.
+func (p *Pacer) dispatchOwed(scheduler *task.Scheduler, caller *waiter, now time.Duration) {
+	for p.owedLoad < p.idleWindow {
+		index := slices.IndexFunc(p.waiters, func(w *waiter) bool { return w.isUrgent })
+		if index < 0 {
+			return
 		}
-		p.waiters, p.load, p.control.sample.hasChunks = slices.Delete(p.waiters, 0, 1), p.load+next.weight, true
-		next.isGranted, next.startedAt, next.generation = true, now, p.generation
-		if next != caller {
-			next.wake()
+		if now < p.owedAt {
+			p.startTimer(scheduler, now, p.owedAt)
+			return
 		}
+		next := p.waiters[index]
+		p.startWaiter(index, caller, now)
+		next.isOwed, p.owedLoad = true, p.owedLoad+next.weight
+		p.owedAt = max(p.owedAt, now-maxArrears) + toDuration(next.sizeBytes, p.minRate)
+	}
+}
+
+func (p *Pacer) startWaiter(index int, caller *waiter, now time.Duration) {
+	if p.load+p.owedLoad == 0 {
+		p.progressAt = now
+	}
+	next := p.waiters[index]
+	p.waiters = slices.Delete(p.waiters, index, index+1)
+	next.isGranted, next.startedAt, next.generation = true, now, p.generation
+	if next != caller {
+		next.wake()
 	}
 }
 

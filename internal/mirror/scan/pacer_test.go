@@ -23,8 +23,8 @@ type pacedDisk struct {
 	freeAt     []time.Duration
 	latencies  []time.Duration
 	chunkCount int
-	// hasNoDeadline applies to the grants of startScan.
-	hasNoDeadline bool
+	// isUrgent applies to startScan.
+	isUrgent bool
 }
 
 func newPacedDisk(t *testing.T, seed uint64, channelCount int) *pacedDisk {
@@ -65,11 +65,10 @@ func (d *pacedDisk) startGuests(rate float64, serviceTime time.Duration) {
 func (d *pacedDisk) startScan(chunkTime time.Duration) {
 	d.start(func(t *task.Task) {
 		for {
-			grant := d.pacer.Acquire(t, d.scheduler, block.MaxChunkSize, func() bool { return false })
-			grant.hasNoDeadline = d.hasNoDeadline
+			grant := d.pacer.Acquire(t, d.scheduler, block.MaxChunkSize, d.isUrgent, func() bool { return false })
 			d.scheduler.After(d.submit(chunkTime), func() {
 				d.chunkCount++
-				d.pacer.Release(grant, toDuration(block.MaxChunkSize, minResyncRate))
+				d.pacer.Release(grant)
 			})
 		}
 	})
@@ -97,17 +96,17 @@ func TestScanTakesSpareCapacityAndKeepsGuestsP99(t *testing.T) {
 	}
 }
 
-func TestScanWithoutDeadlineAddsLessLatency(t *testing.T) {
+func TestUrgentScanTakesMostOfFastDisk(t *testing.T) {
 	const channelCount, chunkTime, duration = 16, 400 * time.Microsecond, 5 * time.Second
 	for seed := range uint64(3) {
 		d := newPacedDisk(t, seed, channelCount)
-		d.hasNoDeadline = true
+		d.isUrgent = true
 		d.startGuests(20_000, 100*time.Microsecond)
 		normal, _ := d.measure(time.Second)
 		d.startScan(chunkTime)
 		beside, chunkCount := d.measure(duration)
-		require.Less(t, getP99(beside), getP99(normal)*4/3)
-		require.Greater(t, time.Duration(chunkCount)*chunkTime, channelCount*duration*4/10)
+		require.Less(t, getP99(beside), getP99(normal)*3/2)
+		require.Greater(t, time.Duration(chunkCount)*chunkTime, channelCount*duration*5/10)
 	}
 }
 
@@ -115,6 +114,7 @@ func TestScanYieldsOnSlowDisk(t *testing.T) {
 	const requestTime, duration = time.Second / 150, time.Minute
 	for seed := range uint64(5) {
 		d := newPacedDisk(t, seed, 1)
+		d.isUrgent = true
 		d.startGuests(50, requestTime)
 		normal, _ := d.measure(duration)
 		d.startScan(requestTime)
@@ -127,8 +127,8 @@ func TestScanYieldsOnSlowDisk(t *testing.T) {
 func TestScanThatSlowsGuestsKeepsOnlyItsMinimum(t *testing.T) {
 	const duration = 10 * time.Second
 	for chunkTime, expectedCount := range map[time.Duration]float64{
-		300 * time.Microsecond: minResyncRate * duration.Seconds() / block.MaxChunkSize,
-		10 * time.Millisecond:  minShare * float64(duration/(10*time.Millisecond)),
+		300 * time.Microsecond: backgroundRate * duration.Seconds() / block.MaxChunkSize,
+		20 * time.Millisecond:  minShare * float64(duration/(20*time.Millisecond)),
 	} {
 		d := newPacedDisk(t, 1, 1)
 		d.startGuests(5000, 20*time.Microsecond)
@@ -136,6 +136,33 @@ func TestScanThatSlowsGuestsKeepsOnlyItsMinimum(t *testing.T) {
 		_, chunkCount := d.measure(duration)
 		require.InEpsilon(t, expectedCount, chunkCount, 0.25, "chunks of %v", chunkTime)
 	}
+}
+
+// Each chunk delays the guests, and the disk can copy 437 MB/s.
+func TestUrgentScanKeepsMinRateWhileThatChanges(t *testing.T) {
+	const duration, chunkTime = 5 * time.Second, 300 * time.Microsecond
+	d := newPacedDisk(t, 1, 1)
+	d.isUrgent = true
+	d.startGuests(5000, 20*time.Microsecond)
+	d.startScan(chunkTime)
+	for _, rate := range []int64{300e6, 20e6, 150e6} {
+		d.pacer.SetMinRate(rate)
+		d.RunFor(time.Second)
+		_, chunkCount := d.measure(duration)
+		actual := float64(chunkCount) * block.MaxChunkSize / duration.Seconds()
+		require.GreaterOrEqual(t, actual, float64(rate))
+		require.Less(t, actual, float64(rate)+100e6)
+	}
+}
+
+func TestMinRateDoesNotApplyToOtherScans(t *testing.T) {
+	const duration = 5 * time.Second
+	d := newPacedDisk(t, 1, 1)
+	d.pacer.SetMinRate(300e6)
+	d.startGuests(5000, 20*time.Microsecond)
+	d.startScan(300 * time.Microsecond)
+	_, chunkCount := d.measure(duration)
+	require.Less(t, float64(chunkCount)*block.MaxChunkSize/duration.Seconds(), 50e6)
 }
 
 // The guests use 90% of the disk, and their own backlog hides what a scan adds to their latency.
@@ -186,7 +213,9 @@ func TestHungChunkDoesNotStopOtherScans(t *testing.T) {
 	d := newPacedDisk(t, 1, 1)
 	d.startGuests(1000, 100*time.Microsecond)
 	d.RunFor(time.Second)
-	d.start(func(t *task.Task) { d.pacer.Acquire(t, d.scheduler, block.MaxChunkSize, func() bool { return false }) })
+	d.start(func(t *task.Task) {
+		d.pacer.Acquire(t, d.scheduler, block.MaxChunkSize, false, func() bool { return false })
+	})
 	d.startScan(time.Millisecond)
 	_, chunkCount := d.measure(stallTimeout / 2)
 	require.Zero(t, chunkCount)
@@ -199,7 +228,7 @@ func TestWaiterGivesUpAtNextTick(t *testing.T) {
 	var grants []Grant
 	d.start(func(t *task.Task) {
 		for range minIdleWindow + 1 {
-			grants = append(grants, d.pacer.Acquire(t, d.scheduler, block.Size, func() bool { return d.Now() > 50*time.Millisecond }))
+			grants = append(grants, d.pacer.Acquire(t, d.scheduler, block.Size, false, func() bool { return d.Now() > 50*time.Millisecond }))
 		}
 	})
 	d.RunFor(150 * time.Millisecond)

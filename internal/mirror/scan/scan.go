@@ -3,7 +3,6 @@
 package scan
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -22,11 +21,6 @@ import (
 const (
 	// mapBlocks bounds the range of one search for data.
 	mapBlocks = 32 << 30 / block.Size
-	// However it affects the guests, a resync tries to keep minResyncRate bytes per second, because the pair cannot
-	// fail over until its end. Another scan keeps minRate, or minRateShare of a rate of its own.
-	minResyncRate, minRate, minRateShare = 80e6, 20e6, 0.25
-	// A resync's batch of up to maxScatteredBytes keeps minScatteredRate, which outpaces 20,000 writes of one block a second.
-	maxScatteredBytes, minScatteredRate = 2 * batchSize * block.Size, 120e6
 	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
 	maxScanWeight = 64
 )
@@ -57,6 +51,10 @@ const (
 	AllBlocks Selection = iota
 	// UnsyncedBlocks are those that Volume.GetUnsynced returns.
 	UnsyncedBlocks
+	// UnsyncedHoles are those of them that are holes on this node, whose copies need no space on the peer.
+	UnsyncedHoles
+	// SharedHoles are the holes that both nodes have, which a scan settles without a read.
+	SharedHoles
 	// DeferredBlocks are those that Volume.GetDeferred returns.
 	DeferredBlocks
 )
@@ -65,8 +63,6 @@ const (
 type Spec struct {
 	Blocks    rangeset.Range
 	Selection Selection
-	// OnlyLocalHoles limits UnsyncedBlocks to the holes of this node's image, whose copies need no space on the peer. The other blocks stay unsettled.
-	OnlyLocalHoles bool
 	// Job is the template for each chunk.
 	Job replication.Job
 	// CoverRate paces the scan by its position, and ReadRate by the bytes read, in
@@ -75,7 +71,9 @@ type Spec struct {
 	CoverRate, ReadRate float64
 	// MaxDeferral is the time by which Pacer may delay a scan with a rate. Beyond it, the scan no longer yields to guests.
 	MaxDeferral time.Duration
-	Pacer       *Pacer
+	// IsUrgent means that some blocks may have one good copy until the scan ends, so Pacer gives it a minimum rate.
+	IsUrgent bool
+	Pacer    *Pacer
 	// IsCancelled runs on the volume's loop.
 	IsCancelled func() bool
 }
@@ -142,14 +140,14 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 	linkCount := volume.CountLinks()
 	s.IsCancelled = func() bool { return volume.CountLinks() != linkCount || spec.IsCancelled() }
 	var err error
-	switch {
-	case spec.Selection == UnsyncedBlocks && spec.OnlyLocalHoles:
+	switch spec.Selection {
+	case UnsyncedHoles:
 		err = s.scanUnsyncedHoles(t)
-	case spec.Selection == UnsyncedBlocks:
+	case UnsyncedBlocks:
 		err = s.scanSelected(t, volume.GetUnsynced)
-	case spec.Selection == DeferredBlocks:
+	case DeferredBlocks:
 		err = s.scanSelected(t, volume.GetDeferred)
-	default:
+	case AllBlocks, SharedHoles:
 		err = s.scanData(t, s.Blocks)
 	}
 	if chunkErr := s.chunks.Wait(t); chunkErr != nil {
@@ -187,7 +185,7 @@ func (s *scanner) addUnsettled(blocks *rangeset.Set) {
 func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) error {
 	var statistics Statistics
 	blocks := rangeset.Range{First: truncation.FirstBlock, Count: truncation.BlockCount}
-	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, Pacer: s.Pacer, IsCancelled: s.IsCancelled}, &statistics)
+	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, IsUrgent: s.IsUrgent, Pacer: s.Pacer, IsCancelled: s.IsCancelled}, &statistics)
 	reports := statistics.ListReports()
 	if err == nil && !slices.ContainsFunc(reports, func(report divergence.Report) bool { return !report.Repaired }) {
 		reports = append(reports, s.volume.ReportRepair(truncation))
@@ -203,7 +201,7 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 		}
 		grant := s.acquireGrant(t, 0, s.getDueTime(position))
 		layout, err := s.volume.MapData(t, rangeset.Range{First: position, Count: min(blocks.End()-position, mapBlocks)}, s.Job.LocalOnly)
-		s.Pacer.Release(grant, s.getMaxInterval(block.MaxChunkSize))
+		s.Pacer.Release(grant)
 		if err != nil {
 			return err
 		}
@@ -212,6 +210,10 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 			return fmt.Errorf("%w: it was truncated", replication.ErrOriginChanged)
 		}
 		s.truncations = append(s.truncations, layout.Reports...)
+		if s.Selection == SharedHoles {
+			position = layout.Covered.End()
+			continue
+		}
 		for run := layout.Data.FindRun(position, 1); run.Count > 0; run = layout.Data.FindRun(position, 1) {
 			maxCount := s.chooseChunkBlocks()
 			chunk := gatherChunk(layout.Data, run.First, maxCount)
@@ -236,11 +238,11 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	if s.ReadRate > 0 {
 		s.nextDueAt += toDuration(max(sizeBytes, block.MaxChunkSize), s.ReadRate)
 	}
-	return s.startWork(t, s.awaitTurn(t, sizeBytes, dueAt), sizeBytes, func(t *task.Task) error { return s.compare(t, chunk) })
+	return s.startWork(t, sizeBytes, dueAt, func(t *task.Task) error { return s.compare(t, chunk) })
 }
 
-// awaitTurn returns once work on sizeBytes may start.
-func (s *scanner) awaitTurn(t *task.Task, sizeBytes int64, dueAt time.Duration) Grant {
+// startWork runs work on sizeBytes in the background, once it is due and there is room, unless earlier work has failed.
+func (s *scanner) startWork(t *task.Task, sizeBytes int64, dueAt time.Duration, work func(t *task.Task) error) error {
 	if delay := dueAt - s.volume.Now(); delay > 0 {
 		t.Sleep(delay)
 	}
@@ -248,25 +250,20 @@ func (s *scanner) awaitTurn(t *task.Task, sizeBytes int64, dueAt time.Duration) 
 	t.WaitUntil(&s.finished, func() bool {
 		return s.weight == 0 || s.weight < maxScanWeight && s.volume.Now() < s.progressAt+stallTimeout
 	})
-	return s.acquireGrant(t, sizeBytes, dueAt)
-}
-
-// startWork runs work in the background, unless earlier work has failed, and then releases grant.
-func (s *scanner) startWork(t *task.Task, grant Grant, sizeBytes int64, work func(t *task.Task) error) error {
-	grant.isScattered = s.isScattered(sizeBytes)
+	grant := s.acquireGrant(t, sizeBytes, dueAt)
 	isStarted := s.chunks.Go(t, math.MaxInt, func(t *task.Task) error {
 		if s.weight == 0 {
 			s.progressAt = s.volume.Now()
 		}
 		s.weight += getWeight(sizeBytes)
 		err := work(t)
-		s.Pacer.Release(grant, s.getMaxInterval(sizeBytes))
+		s.Pacer.Release(grant)
 		s.weight, s.progressAt = s.weight-getWeight(sizeBytes), s.volume.Now()
 		s.finished.Notify()
 		return err
 	})
 	if !isStarted {
-		s.Pacer.Release(grant, s.getMaxInterval(sizeBytes))
+		s.Pacer.Release(grant)
 		return ErrCancelled
 	}
 	return nil
@@ -280,8 +277,7 @@ func (s *scanner) acquireGrant(t *task.Task, sizeBytes int64, dueAt time.Duratio
 		return deferredTime == s.MaxDeferral || s.IsCancelled()
 	}
 	if !shouldGiveUp() {
-		grant = s.Pacer.Acquire(t, s.volume.Scheduler, sizeBytes, shouldGiveUp)
-		grant.hasNoDeadline = s.CoverRate == 0 && s.ReadRate == 0
+		grant = s.Pacer.Acquire(t, s.volume.Scheduler, sizeBytes, s.IsUrgent, shouldGiveUp)
 	}
 	return grant
 }
@@ -292,21 +288,6 @@ func (s *scanner) getDueTime(index int64) time.Duration {
 		return s.nextDueAt + toDuration((index-s.Blocks.First)*block.Size, s.CoverRate)
 	}
 	return s.nextDueAt
-}
-
-func (s *scanner) isScattered(sizeBytes int64) bool {
-	return s.Selection == UnsyncedBlocks && sizeBytes <= maxScatteredBytes
-}
-
-// getMaxInterval returns how long work on sizeBytes may take at the scan's minimum rate.
-func (s *scanner) getMaxInterval(sizeBytes int64) time.Duration {
-	rate := cmp.Or(minRateShare*max(s.CoverRate, s.ReadRate), minRate)
-	if s.isScattered(sizeBytes) {
-		rate = minScatteredRate
-	} else if s.Selection == UnsyncedBlocks {
-		rate = minResyncRate
-	}
-	return toDuration(max(sizeBytes, block.Size), rate)
 }
 
 // toDuration returns how long size bytes take at rate bytes per second.

@@ -24,14 +24,13 @@ func (s *scanner) scanSelected(t *task.Task, getSelected func() *rangeset.Set) (
 		if dense := findDenseRange(getSelected(), remaining); dense.Count > 0 {
 			end, err = dense.End(), s.scanData(t, dense)
 		} else {
-			grant := s.awaitTurn(t, block.MaxChunkSize, s.nextDueAt)
 			var batch []rangeset.Range
 			var sizeBytes int64
 			batch, end = gatherBatch(getSelected(), remaining)
 			for _, chunk := range batch {
 				sizeBytes += chunk.Count * block.Size
 			}
-			err = s.startWork(t, grant, sizeBytes, func(t *task.Task) error { return s.reconcileBatch(t, batch) })
+			err = s.startWork(t, sizeBytes, s.nextDueAt, func(t *task.Task) error { return s.reconcileBatch(t, batch) })
 		}
 		remaining = rangeset.Between(end, remaining.End())
 	}
@@ -47,7 +46,7 @@ func (s *scanner) scanUnsyncedHoles(t *task.Task) error {
 		bounds := rangeset.Range{First: s.volume.GetUnsynced().FindRun(remaining.First, 1).First, Count: mapBlocks}.Intersect(remaining)
 		grant := s.acquireGrant(t, 0, s.nextDueAt)
 		holes, end, err := s.volume.FindUnsyncedHoles(t, bounds)
-		s.Pacer.Release(grant, s.getMaxInterval(block.MaxChunkSize))
+		s.Pacer.Release(grant)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/mirror/latency"
 )
 
@@ -11,19 +12,16 @@ import (
 const (
 	// The window grows while scans raise the guests' median and p99 by less than growthRatio, and shrinks once they
 	// raise either by more than limitRatio. The nth change in one direction is by n times stepShare, up to maxStreak.
-	growthRatio, limitRatio = 1.2, 1.3
+	growthRatio, limitRatio = 1.15, 1.3
 	stepShare, maxStreak    = 0.05, 5
 	maxWindow               = 128
-	// Both ratios are lower by noDeadlineMargin while no scan has a deadline. Such scans follow a failure, which slows the guests
-	// during the pauses too: a resync's source makes each write durable, and after a power loss reads compare their blocks.
-	noDeadlineMargin = 0.1
 	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
 	saturationDepth = 64
-	// To keep their minimum rate, scans may run for minShare of the time on any disk. They may have up to
-	// maxFloor chunks in flight if those take maxQueueTime together, or one for each requestsPerChunk guest requests.
-	minShare, maxFloor, maxQueueTime, requestsPerChunk = 1.0 / 3, 2, time.Millisecond, 4
-	// A batch of scattered blocks takes about three times as long as a write, so one for each requestsPerBatch outpaces the guests.
-	requestsPerBatch = batchSize / 4
+	// However it affects the guests, an urgent scan may run for minShare of the time, or have one chunk in flight for each
+	// requestsPerChunk guest requests. Chunks that take less than fastChunkTime show a disk with room for up to maxFloor.
+	minShare, requestsPerChunk, fastChunkTime, maxFloor = 1.0 / 3, 2, 2500 * time.Microsecond, 8
+	// Any other scan gets as much of that as it needs for backgroundRate bytes per second.
+	backgroundRate = 20e6
 
 	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
 	// disk it lasts for twice the guests' p99.
@@ -38,15 +36,12 @@ const (
 type windowControl struct {
 	// window is the average number of chunks in flight that the guests' latency allows. Below 1, a gap follows each chunk.
 	window float64
-	// floor is the one that the scans get for their minimum rate.
+	// floor is the one that the scans get in any case.
 	floor float64
 	// guestDepth is the average number of the guests' requests in flight while no scan runs, which is what scans cannot raise.
 	guestDepth float64
 	// streak counts the consecutive increases of the window, or if it is negative the decreases.
 	streak int
-
-	// deadlineSampleCount is the number of coming samples that count as those of a scan with a deadline.
-	deadlineSampleCount int
 
 	// isPaused means that no chunk may start.
 	isPaused bool
@@ -69,14 +64,15 @@ func (c *windowControl) getWindow() float64 {
 	return min(max(c.window, c.floor), maxWindow)
 }
 
-// noteChunk follows a chunk that took duration, and would have kept its scan's minimum rate with a window of neededWindow.
-func (c *windowControl) noteChunk(duration time.Duration, neededWindow float64, isScattered bool) {
+// noteChunk follows a chunk that took duration.
+func (c *windowControl) noteChunk(duration time.Duration, isUrgent bool) {
 	const newestShare = 1.0 / 8
-	allowedWindow := max(minShare, min(float64(maxQueueTime)/float64(max(duration, 1)), maxFloor), c.guestDepth/requestsPerChunk)
-	if isScattered {
-		allowedWindow = max(allowedWindow, c.guestDepth/requestsPerBatch)
+	speed := float64(fastChunkTime) / float64(max(duration, 1))
+	floor := max(minShare, min(speed*speed, maxFloor), c.guestDepth/requestsPerChunk)
+	if !isUrgent {
+		floor = min(floor, backgroundRate*duration.Seconds()/block.MaxChunkSize)
 	}
-	c.floor += (min(neededWindow, allowedWindow) - c.floor) * newestShare
+	c.floor += (min(floor, maxWindow) - c.floor) * newestShare
 }
 
 func (c *windowControl) isSampleComplete(now time.Duration) bool {
@@ -94,7 +90,6 @@ func (c *windowControl) finishSample(now time.Duration) {
 		c.scanSampleCount++
 		c.withScans.add(&c.sample.Histogram)
 		c.adjustWindow(depth >= saturationDepth)
-		c.deadlineSampleCount = max(c.deadlineSampleCount-1, 0)
 	} else {
 		c.scanSampleCount, c.guestDepth = 0, depth
 		c.withoutScans.add(&c.sample.Histogram)
@@ -108,9 +103,6 @@ func (c *windowControl) adjustWindow(isSaturated bool) {
 	typical, latest := c.withScans.compare(&c.withoutScans)
 	// A sample says nothing about a window that the scans have not filled.
 	isUnused := !c.sample.wasLimited && c.window > 1
-	if c.deadlineSampleCount == 0 {
-		typical, latest = typical+noDeadlineMargin, latest+noDeadlineMargin
-	}
 	switch {
 	case isSaturated:
 		c.window, c.streak = c.window/2, 0

@@ -91,6 +91,11 @@ func (s *Service) SetVolumeLimits(ctx context.Context, change admin.LimitChange)
 	return s.recordCall(ctx, "SetVolumeLimits "+change.Name, nil, nil)
 }
 
+// SetResyncMinRate implements admin.Service.
+func (s *Service) SetResyncMinRate(ctx context.Context, rate int64) error {
+	return s.recordCall(ctx, fmt.Sprint("SetResyncMinRate ", rate), nil, nil)
+}
+
 // GetStatistics implements admin.Service.
 func (s *Service) GetStatistics(ctx context.Context) ([]admin.VolumeStatistics, error) {
 	return nil, s.recordCall(ctx, "GetStatistics", nil, nil)
