@@ -85,6 +85,8 @@ type Status struct {
 	DirtyBytes int64        `json:"dirty_bytes"`
 	Resync     ResyncStatus `json:"resync"`
 	Verify     VerifyStatus `json:"verify"`
+	// PayloadBytes is the amount of data in the log that this node's images may still lack.
+	PayloadBytes int64 `json:"payload_bytes"`
 	// Rejoin is nil unless Replica is diverged.
 	Rejoin *RejoinStatus `json:"rejoin,omitempty"`
 	// Unchecked has an element for each of this node and a connected peer that has unchecked images.
