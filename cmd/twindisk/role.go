@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ Copy any image that you need first. That of a volume which the peer lacks is kep
 )
 
 func newSwitchoverCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "switchover", Short: "Exchange the roles of an in-sync pair"}
+	cmd := &cobra.Command{Use: "switchover", Short: "Exchange the roles of an in-sync pair, and migrate the primary's VMs if the hooks can"}
 	isRoleOnly := cmd.Flags().Bool("role-only", false, "move no VM: the former primary forwards its clients' requests")
 	restartsVMs := cmd.Flags().Bool("restart-vms", false, "shut the primary's VMs down, and start them on the other node")
 	cmd.MarkFlagsMutuallyExclusive("role-only", "restart-vms")
@@ -39,13 +40,18 @@ func newSwitchoverCommand() *cobra.Command {
 			return err
 		}
 		warnAboutUncheckedImages(cmd, status)
-		return changeRole(cmd, node, func(ctx context.Context) error {
+		migrations, err := evacuatePrimary(cmd, node, status, mode)
+		if err != nil {
+			return err
+		}
+		stayedErr := reportStayedVMs(cmd, migrations)
+		return cmp.Or(changeRole(cmd, node, func(ctx context.Context) error {
 			err := node.Switchover(ctx, mode)
-			if err == nil && mode != admin.RoleOnly {
+			if err == nil && (mode == admin.RestartVMs || mode != admin.RoleOnly && !status.HasPerVMHooks) {
 				waitForVMs(cmd, node)
 			}
 			return err
-		})
+		}), stayedErr)
 	})
 }
 

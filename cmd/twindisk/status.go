@@ -65,7 +65,7 @@ func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	status, err := n.GetStatus(ctx)
 	status.Problems, status.Warnings, status.Volumes = replaceNil(status.Problems), replaceNil(status.Warnings), replaceNil(status.Volumes)
 	status.Certificates, status.Snapshots = replaceNil(status.Certificates), replaceNil(status.Snapshots)
-	status.Unchecked = replaceNil(status.Unchecked)
+	status.Unchecked, status.VMs = replaceNil(status.Unchecked), replaceNil(status.VMs)
 	return status, err
 }
 
@@ -149,6 +149,9 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 		}
 	}
 	fmt.Fprintf(table, "Volumes:\t%d with %s, %d attached\n", len(status.Volumes), formatBytes(totalSize), attachedCount)
+	if len(status.VMs) > 0 {
+		fmt.Fprintf(table, "VMs:\t%s\n", formatVMCounts(status.VMs))
+	}
 	writeSnapshotRow(table, status.Snapshots)
 	if space := status.Space; space.TotalBytes > 0 {
 		fmt.Fprintf(table, "Data directory:\t%s of %s free; images occupy %s, and can grow by %s\n",

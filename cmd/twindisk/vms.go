@@ -1,18 +1,63 @@
 package main
 
 import (
-	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/hooks"
-	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/vmhistory"
 )
 
 func newVMsCommand() *cobra.Command {
-	return newGroupCommand("vms", "Run the hooks that start and stop the VMs", newVMsStartCommand(), newVMsStopCommand())
+	return newGroupCommand("vms", "List, start, stop and migrate the VMs, through the hooks",
+		newVMsListCommand(), newVMsStartCommand(), newVMsStopCommand(), newVMsMigrateCommand())
+}
+
+func newVMsListCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "list", Short: "Show each VM's state and node",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if isJSON(cmd) {
+			return printJSON(cmd, status.VMs)
+		}
+		table := newTableWriter(cmd)
+		fmt.Fprintln(table, "NAME\tSTATE\tNODE")
+		for _, vm := range status.VMs {
+			nodeName := "-"
+			if vm.Node != nil {
+				nodeName = vm.Node.String()
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\n", vm.Name, vm.State, nodeName)
+		}
+		return table.Flush()
+	})
+}
+
+// formatVMCounts returns a text such as "38 running on a, 2 stopped".
+func formatVMCounts(vms []admin.VMStatus) string {
+	counts := map[string]int{}
+	for _, vm := range vms {
+		if vm.State.HasProcess() {
+			counts[fmt.Sprintf("%s on %s", vm.State, vm.Node)]++
+		} else {
+			counts[string(vm.State)]++
+		}
+	}
+	var parts []string
+	for _, text := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[text], text))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func newVMsStartCommand() *cobra.Command {
@@ -26,19 +71,30 @@ func newVMsStartCommand() *cobra.Command {
 
 func newVMsStopCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
-		Use: "stop", Short: "Shut down all VMs through on_demote, as before a switchover",
-	}, addAudit("stop-vms", func(cmd *cobra.Command, node localNode, _ []string) error {
-		status, err := node.readStatus(cmd.Context())
-		if err == nil { // The VMs of a node that is down must stop too.
-			_ = node.ExpectVMStop(cmd.Context())
+		Use: "stop [NAME]", Args: cobra.MaximumNArgs(1),
+		Short: "Shut down one VM and keep it off until `vms start`, or all VMs of this server before its shutdown",
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		if len(arguments) == 0 {
+			return addAudit("stop-vms", stopAllVMs)(cmd, node, nil)
 		}
-		stop, beginErr := attachment.BeginStop(node.config.VolatileDirectory())
-		output, err := hooks.StopVMs(cmd.Context(), node.config, status.Term)
-		if recordErr := errors.Join(beginErr, stop.Finish()); recordErr != nil {
-			cmd.PrintErrf("warning: a VM that was forced off may be reported as crashed: %v\n", recordErr)
-		}
+		output, err := node.RunVMCommand(cmd.Context(), admin.VMCommand{Action: admin.StopVM, Name: arguments[0]})
 		return printHookResult(cmd, "on_demote", output, err)
-	}))
+	})
+}
+
+// stopAllVMs runs the hook by itself, because the VMs of a node that is down must stop too.
+func stopAllVMs(cmd *cobra.Command, node localNode, _ []string) error {
+	defer hooks.BeginStop(node.config)()
+	status, statusErr := node.readStatus(cmd.Context())
+	recordStop := func() {
+		if statusErr != nil || node.ExpectVMStop(cmd.Context()) != nil {
+			vmhistory.Open(node.config.VolatileDirectory(), slog.New(slog.DiscardHandler)).RecordStop()
+		}
+	}
+	recordStop()
+	output, err := hooks.StopVMs(cmd.Context(), node.config, status.Term)
+	recordStop()
+	return printHookResult(cmd, "on_demote", output, err)
 }
 
 func printHookResult(cmd *cobra.Command, hook, output string, err error) error {

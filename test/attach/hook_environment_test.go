@@ -1,16 +1,16 @@
 package attach_test
 
 import (
-	"fmt"
+	"log/slog"
 	"slices"
-	"strings"
+	"strconv"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/vmhistory"
 	"twindisk/test/pairtest"
 )
 
@@ -26,9 +26,13 @@ func TestDaemonStartsAVMForTheCommand(t *testing.T) {
 func TestOwnersAreListedWithoutADaemon(t *testing.T) {
 	f := startHookFixture(t, "0")
 	directory := f.GetPath(nodeA, "volatile")
-	listOwners := func() []string {
-		pids := attachment.ListProcesses(directory).Owners
-		return strings.Fields(strings.Trim(fmt.Sprint(pids), "[]"))
+	listOwners := func() (pids []string) {
+		for _, vm := range vmhistory.Open(directory, slog.Default()).ListVMs() {
+			if vm.IsWriter {
+				pids = append(pids, strconv.Itoa(vm.PID))
+			}
+		}
+		return pids
 	}
 	f.StopNodes(syscall.SIGKILL, pairtest.Nodes[:]...)
 	require.ElementsMatch(t, []string{f.getVMPID(nodeA, "vhost"), f.getVMPID(nodeA, "nbd")}, listOwners())

@@ -86,12 +86,12 @@ func TestSavedVMOnNBDIsRestoredOnlyOverItsOwnContent(t *testing.T) {
 
 	f.writePattern(nodeA, 7)
 	restoreArguments := saveVM()
-	require.False(t, tryWrite(restoreArguments), "a VM has written after a restore without save IDs")
-	require.Contains(t, pairtest.ReadText(f.GetPath(nodeA, "node.log")), "volume allow-restore")
+	f.requireVMFailsToStart(append(f.listNBDVMArguments("vm00"), restoreArguments...), "volume allow-restore")
 	f.requirePattern(nodeA, 7)
 	allowRestore()
 	require.True(t, tryWrite(restoreArguments))
-	require.False(t, tryWrite(restoreArguments), "allow-restore has admitted two VMs")
+	f.requireVMFailsToStart(append(f.listNBDVMArguments("vm00"), restoreArguments...), "volume allow-restore")
+	require.False(t, tryWrite(append(restoreArguments, object...)), "a VM has written after a restore without save IDs")
 
 	f.writePattern(nodeA, 7)
 	restoreArguments = saveVM(object...)

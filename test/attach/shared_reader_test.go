@@ -43,3 +43,17 @@ func TestFailedSwitchoverRestartsEachVMOfASharedVolume(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedSwitchoverLeavesAPoweredOffReaderOff(t *testing.T) {
+	f := startDefinitionFixture(t, "1")
+	arguments := strings.Fields("qemu-system-x86_64 -m 32M -nodefaults -display none -drive " + dataDrive)
+	for _, name := range []string{"owner", "reader"} {
+		require.NoError(t, os.WriteFile(filepath.Join(f.directory, name+".args"), []byte(strings.Join(arguments, "\n")), 0o600))
+		f.RunCommand(nodeA, 0, "vms", "start", name)
+	}
+	f.powerOff("reader")
+	f.AwaitInSync()
+	f.waitForPromotionHook(func() { f.RequireRefusal(nodeA, "stop the VMs", "switchover") })
+	require.NotEmpty(t, f.getVMPID(nodeA, "owner"))
+	require.Empty(t, f.getVMPID(nodeA, "reader"))
+}

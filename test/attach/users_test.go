@@ -117,11 +117,16 @@ func TestUserReachesOnlyTheVolumesOfItsVM(t *testing.T) {
 	require.Empty(t, f.listExports(firstUserID))
 
 	vm := f.startVM(firstUserID, f.listNBDVMArguments(f.getQualifiedName(0)))
+	f.requireReadDenied(firstUserID, allNames...) // Other VMs may share a user whom no hook has listed.
+	f.requireVMsDenied(firstUserID, 0)
+	require.NoError(t, os.MkdirAll(f.settings.VMUserDirectory(), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(f.settings.VMUserDirectory(), strconv.Itoa(firstUserID)), []byte("vm00\n"), 0o644))
 	for _, name := range allNames {
 		f.requireRead(firstUserID, name)
 	}
 	f.requireReadDenied(firstUserID, "vm01", f.getQualifiedName(1))
 	require.Equal(t, []string{"vm00", "vm00@backup"}, f.listExports(firstUserID))
+	require.NoError(t, os.RemoveAll(f.settings.VMUserDirectory()))
 
 	f.requireReadDenied(secondUserID, allNames...)
 	f.requireVMsDenied(secondUserID, 0)

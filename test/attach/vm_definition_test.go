@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
@@ -17,10 +18,8 @@ func TestRunningVMIgnoresAVhostDiskAddedToItsDefinition(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "new"), []byte(pairtest.ReadText(filepath.Join(directory, "vhost.args"))), 0o600))
 	require.NoError(t, os.Rename(filepath.Join(directory, "new"), filepath.Join(directory, "nbd.args")))
 	f.waitForChecks()
-	f.waitForChecks()                                     // The state waiting is a problem from the second check.
-	for _, problem := range f.GetStatus(nodeA).Problems { // The nodes may still disagree on the digest.
-		require.NotContains(t, problem, "has started no disk")
-	}
+	status := f.GetStatus(nodeA)
+	require.Equal(t, admin.VMRunning, status.FindVM("nbd").State)
 }
 
 func TestReusedProcessIDIsNoVM(t *testing.T) {

@@ -12,11 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 )
 
-func enableCheck(settings *config.Node) { settings.OnCheck = settings.OnPromote }
+// hideFeatures makes qemu-vms stand for a user's own on_check, under which the VMs follow the role.
+const hideFeatures = "unset TWINDISK_VMSTATE_OBJECT"
+
+func enableCheck(settings *config.Node) {
+	settings.OnCheck = prependToHook(settings.OnPromote, hideFeatures)
+}
 
 // prependToHook makes hook run the shell command script first, in the node's run directory.
 func prependToHook(hook []string, script string) []string {
@@ -50,11 +56,14 @@ func (f fixture) waitForProblemCount(expectedCount int) (problems []string) {
 func (f fixture) waitForChecks() {
 	countRuns := func() int { return len(pairtest.ReadText(f.GetPath(nodeA, "checks"))) }
 	runCount := countRuns()
-	f.WaitUntil("on_check has run", func() bool { return countRuns() >= runCount+2 })
+	f.WaitUntil("on_check has run", func() bool {
+		_, _ = f.GetService(nodeA).RunVMCommand(f.t.Context(), admin.VMCommand{Action: admin.CheckVMs}) // It only hastens them.
+		return countRuns() >= runCount+2
+	})
 }
 
 func countChecks(settings *config.Node) {
-	settings.OnCheck = prependToHook(settings.OnPromote, "echo >>checks")
+	settings.OnCheck = prependToHook(settings.OnPromote, hideFeatures+"; echo >>checks")
 }
 
 func (f hookFixture) waitForNewProcess(name, previousPID string) {

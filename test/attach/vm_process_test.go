@@ -1,9 +1,7 @@
 package attach_test
 
 import (
-	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -79,25 +77,6 @@ func TestSharedVolumeDoesNotHideACrash(t *testing.T) {
 			f.waitForProblem("VM " + crashed + " is defined but does not run")
 		})
 	}
-}
-
-func TestKillOfAPausedVMIsACrash(t *testing.T) {
-	child := exec.Command("true")
-	require.NoError(t, child.Start())
-	fd, err := unix.PidfdOpen(child.Process.Pid, 0)
-	require.NoError(t, errors.Join(err, child.Wait()))
-	defer unix.Close(fd)
-	if unix.IoctlPidfdInfo(fd, &unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}) != nil {
-		t.Skip("the kernel does not report the exit status through a pidfd")
-	}
-	f := startDefinitionFixture(t, "0")
-	f.runMonitorCommand("vhost", "stop")
-	f.waitForPromotionHook(func() {
-		f.StopNodes(syscall.SIGTERM, nodeA)
-		f.StartNodes(nodeA)
-	})
-	f.StopProcesses(syscall.SIGKILL, f.getPIDPath(nodeA, "vhost"))
-	f.waitForProblem("VM vhost is defined but does not run")
 }
 
 func TestEditedDefinitionDoesNotHideAWaitingVM(t *testing.T) {

@@ -142,7 +142,6 @@ func TestStatusNamesMissingAndStoppedVM(t *testing.T) {
 	t.Parallel()
 	p, directories := startPairWithHooks(t, true, func(*config.Node) {})
 	p.waitUntilHealthy()
-	p.WaitUntil("on_promote has finished", func() bool { return strings.Contains(p.a.readLog(), "hook=on_promote") })
 	require.NoError(t, os.WriteFile(filepath.Join(directories[p.b.id], "web.args"), []byte("false\n"), 0o600))
 	p.waitForVMProblem("VM web is not defined on node a")
 	require.NoError(t, os.WriteFile(filepath.Join(directories[p.a.id], "web.args"), []byte("false\n-S\n"), 0o600))
@@ -173,7 +172,7 @@ func TestQEMUGuestIsSuspendedWithoutQuorum(t *testing.T) {
 	p, directories := startPairWithHooks(t, true, setShortHoldTimeout)
 	arguments := qemuvm.BuildCommandLine(t, qemuvm.Options{Socket: "@VHOST_DIRECTORY@/vm00.sock", Script: tickingScript})
 	arguments[slices.Index(arguments, "stdio")] = "file:@VHOST_DIRECTORY@/console"
-	p.WaitUntil("on_promote has finished", func() bool { return strings.Contains(p.a.readLog(), "hook=on_promote") })
+	p.a.formatExt4("vm00")
 	for _, directory := range directories {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "web.args"), []byte(strings.Join(arguments, "\n")), 0o600))
 	}
@@ -200,7 +199,7 @@ func TestLibvirtGuestIsSuspendedWithoutQuorum(t *testing.T) {
 		<os><type arch="x86_64" machine="q35">hvm</type><kernel>%[1]s/vmlinux</kernel><initrd>%[1]s/initramfs.cpio</initrd><cmdline>%[2]s</cmdline></os>
 		<features><acpi/></features><devices>%[3]s<serial type="file"><source path="%[1]s/console"/></serial></devices></domain>`,
 		home, getArgument("-append"), p.a.runCommand("volume", "xml", "vm00"))
-	p.WaitUntil("on_promote has finished", func() bool { return strings.Contains(p.a.readLog(), "hook=on_promote") })
+	p.a.formatExt4("vm00")
 	require.NoError(t, os.WriteFile(filepath.Join(home, "web.xml"), []byte(domain), 0o644))
 	p.requireGuestOutlastsLossOfQuorum(filepath.Join(home, "console"))
 }
@@ -208,7 +207,6 @@ func TestLibvirtGuestIsSuspendedWithoutQuorum(t *testing.T) {
 // requireGuestOutlastsLossOfQuorum starts the VM web, which runs tickingScript on vm00.
 func (p *pair) requireGuestOutlastsLossOfQuorum(consolePath string) {
 	t := p.t
-	p.a.formatExt4("vm00")
 	p.a.runCommand("vms", "start", "web")
 	countLines := func(text string) int { return strings.Count(pairtest.ReadText(consolePath), text) }
 	waitForWrites := func() {

@@ -76,8 +76,13 @@ type Status struct {
 	Problems []string `json:"problems"`
 	// HasVMProblem means that one of Problems keeps a VM from running, now or after a failover.
 	HasVMProblem bool `json:"has_vm_problem"`
-	// IsStartingVMs means that this node has on_promote, and does not know that the primary has finished it.
+	// IsStartingVMs means that this node has on_promote, and does not know that the primary has finished it,
+	// or that a VM's first start by per-VM hooks is under way.
 	IsStartingVMs bool `json:"is_starting_vms"`
+	// HasPerVMHooks means that the hooks of both nodes have PerVMFeature.
+	HasPerVMHooks bool `json:"has_per_vm_hooks"`
+	// VMs has the VMs that on_check lists on either node.
+	VMs []VMStatus `json:"vms"`
 	// Warnings names what needs attention, but does not prevent a failover.
 	Warnings     []string      `json:"warnings"`
 	Certificates []Certificate `json:"certificates"`
@@ -276,7 +281,9 @@ type Service interface {
 	AllowRestore(ctx context.Context, name string) error
 	// StartVM runs on_promote for one VM on the primary, and returns the end of the hook's output.
 	StartVM(ctx context.Context, name string) (string, error)
-	// ExpectVMStop precedes `vms stop`. It ends any on_promote, and the attached VMs are then not started again.
+	// RunVMCommand returns the end of the hook's output. Either node accepts it.
+	RunVMCommand(ctx context.Context, command VMCommand) (string, error)
+	// ExpectVMStop precedes and follows `vms stop`. It ends any on_promote, and the attached VMs are then not started again.
 	ExpectVMStop(ctx context.Context) error
 	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
 	Switchover(ctx context.Context, mode SwitchoverMode) error

@@ -14,28 +14,30 @@ import (
 type Host struct {
 	// Hooks lists the configured hooks that run VMs, by their keys in node.toml.
 	Hooks []string `json:"hooks"`
-	// VMs is the latest result of on_check, if HasVMList is set.
-	VMs       []VM `json:"vms"`
-	HasVMList bool `json:"has_vm_list"`
+	// Features and VMs are the latest result of on_check. VMs is complete if HasVMList is set.
+	Features  []string `json:"features,omitzero"`
+	VMs       []VM     `json:"vms"`
+	HasVMList bool     `json:"has_vm_list"`
+	// PeerVMs have tokens on the other node. That is known without its Host, as while its disk has failed.
+	PeerVMs []string `json:"-"`
 	// HookFailures describes each hook whose last attempt failed.
 	HookFailures []string `json:"hook_failures,omitzero"`
-	// HasFinishedPromotion means that the node is promoted, and that on_promote has succeeded or used up its retries.
-	HasFinishedPromotion bool  `json:"has_finished_promotion,omitzero"`
-	Space                Space `json:"space"`
+	// IsPromoted means that the node has served as the primary, and so should have started the VMs.
+	IsPromoted bool `json:"is_promoted,omitzero"`
+	// IsRoleHookRunning means that on_promote or on_demote runs for all VMs, or has retries left.
+	IsRoleHookRunning bool  `json:"is_role_hook_running,omitzero"`
+	Space             Space `json:"space"`
 	// LostData says what the node did not find on its disk. It is empty once that is acknowledged.
 	LostData string `json:"lost_data,omitzero"`
 }
 
-// VM is one definition of a virtual machine.
-type VM struct {
-	Name string `json:"name"`
-	// Digest is equal for equal definitions.
-	Digest string `json:"digest"`
-	// IsDown means that on_promote has finished, and that the VM neither runs nor has powered off.
-	IsDown bool `json:"is_down,omitzero"`
-	// IsWaiting means that on_promote has finished, and that the VM has a process, but has started no disk of this node.
-	IsWaiting bool `json:"is_waiting,omitzero"`
-}
+// The elements of Host.Features.
+const (
+	// PerVMFeature means that the hooks know each VM's state, and start or stop one VM. No VM then follows the role.
+	PerVMFeature = "per-vm"
+	// MigrateFeature means that they can move a running VM to the peer.
+	MigrateFeature = "migrate"
+)
 
 // Space describes the file system of a node's data directory. All fields are 0 until it has been measured.
 type Space struct {
@@ -54,29 +56,36 @@ func (s Space) IsLow() bool {
 	return s.FreeBytes < s.TotalBytes/10 && s.FreeBytes < s.UnallocatedBytes+metadataBytes
 }
 
-// AddHosts adds what follows from this node's Host and, unless that is nil, the peer's.
-func (s *Status) AddHosts(own Host, peer *Host) {
-	s.Space = own.Space
-	s.addHost(s.Node, own)
+// AddHosts adds what follows from this node's Host, the peer's unless that is nil, and the catalog's stopped VMs.
+// It needs Role and HasPerVMHooks.
+func (s *Status) AddHosts(own Host, peer *Host, stoppedNames []string) {
+	var hosts [2]*Host
+	hosts[s.Node], hosts[s.Node.Peer()] = &own, peer
+	if peer == nil {
+		hosts[s.Node.Peer()] = &Host{}
+		for _, name := range own.PeerVMs {
+			hosts[s.Node.Peer()].VMs = append(hosts[s.Node.Peer()].VMs, VM{Name: name, State: VMRunning})
+		}
+	}
 	primary := peer
 	if s.Role == Primary {
 		primary = &own
 	}
-	s.IsStartingVMs = slices.Contains(own.Hooks, "on_promote") && (primary == nil || !primary.HasFinishedPromotion)
-	if peer == nil {
-		return
+	s.Space, s.VMs = own.Space, mergeVMs(hosts, stoppedNames)
+	s.IsStartingVMs = slices.Contains(own.Hooks, "on_promote") && (primary == nil || !primary.IsPromoted || primary.IsRoleHookRunning)
+	s.addHost(s.Node, own)
+	if peer != nil {
+		s.addHost(s.Node.Peer(), *peer)
+		for _, failure := range peer.HookFailures {
+			s.AddVMProblem(fmt.Sprintf("on node %s, %s", s.Node.Peer(), failure))
+		}
+		s.compareHosts(block.NodeA, hosts[block.NodeA], hosts[block.NodeB])
+		s.compareHosts(block.NodeB, hosts[block.NodeB], hosts[block.NodeA])
 	}
-	s.addHost(s.Node.Peer(), *peer)
-	for _, failure := range peer.HookFailures {
-		s.AddVMProblem(fmt.Sprintf("on node %s, %s", s.Node.Peer(), failure))
-	}
-	var hosts [2]Host
-	hosts[s.Node], hosts[s.Node.Peer()] = own, *peer
-	for index, host := range hosts {
-		s.compareHosts(block.NodeID(index), host, hosts[1-index])
-	}
-	if changed := listVMNames(own.VMs, func(vm VM) bool {
-		return slices.ContainsFunc(peer.VMs, func(other VM) bool { return other.Name == vm.Name && other.Digest != vm.Digest })
+	s.addVMProblems(primary, stoppedNames)
+	if changed := formatVMNames(s.VMs, func(vm VMStatus) bool {
+		ownDigest, peerDigest := own.FindVM(vm.Name).Digest, peer.FindVM(vm.Name).Digest
+		return ownDigest != "" && peerDigest != "" && ownDigest != peerDigest
 	}); changed != "" {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("the nodes have different definitions of VM %s, so a failover changes it: copy the newer file to the other node", changed))
 	}
@@ -102,38 +111,15 @@ func (s *Status) addHost(node block.NodeID, host Host) {
 	default:
 		s.Warnings = append(s.Warnings, text+": check that the right disk is mounted, and then run `twindisk acknowledge`")
 	}
-	if down := listVMNames(host.VMs, func(vm VM) bool { return vm.IsDown }); down != "" {
-		s.AddVMProblem(fmt.Sprintf("VM %s is defined but does not run: run `twindisk vms start NAME` on node %s, or remove the definition", down, node))
-	}
-	if waiting := listVMNames(host.VMs, func(vm VM) bool { return vm.IsWaiting }); waiting != "" {
-		s.AddVMProblem(fmt.Sprintf("VM %s has a process on node %s, but has started no disk: compare its definition with `twindisk volume xml`, end the process, and run `twindisk vms start NAME`", waiting, node))
-	}
 }
 
 // compareHosts names what host lacks.
-func (s *Status) compareHosts(node block.NodeID, host, other Host) {
+func (s *Status) compareHosts(node block.NodeID, host, other *Host) {
 	if missing := slices.DeleteFunc(slices.Clone(other.Hooks), func(key string) bool { return slices.Contains(host.Hooks, key) }); len(missing) > 0 {
 		s.AddVMProblem(fmt.Sprintf("node %s lacks the hook %s, which its peer has: add it to node.toml, and restart that node", node, strings.Join(missing, ", ")))
 	}
-	missing := listVMNames(other.VMs, func(vm VM) bool {
-		return !slices.ContainsFunc(host.VMs, func(own VM) bool { return own.Name == vm.Name })
-	})
+	missing := formatVMNames(s.VMs, func(vm VMStatus) bool { return vm.IsDefined && host.FindVM(vm.Name).Digest == "" })
 	if missing != "" && host.HasVMList {
 		s.AddVMProblem(fmt.Sprintf("VM %s is not defined on node %s, so it cannot run there: copy the definition from node %s", missing, node, node.Peer()))
 	}
-}
-
-// listVMNames returns the first few names of the VMs that match, or "" if none does.
-func listVMNames(vms []VM, matches func(VM) bool) string {
-	const maxNameCount = 5
-	var names []string
-	for _, vm := range vms {
-		if matches(vm) {
-			names = append(names, vm.Name)
-		}
-	}
-	if len(names) > maxNameCount {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
-	}
-	return strings.Join(names, ", ")
 }

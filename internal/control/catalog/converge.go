@@ -35,6 +35,7 @@ func (c *volumeSet) converge(t *task.Task, target metadata.Catalog, isInSync boo
 	err := step.prepareVolumes(t, target, isInSync)
 	if err == nil {
 		step.next.Generation, step.next.IsMigrated = target.Generation, target.IsMigrated
+		step.next.StoppedVMs = target.StoppedVMs
 	}
 	if storeErr := step.storeResult(t, err == nil); storeErr != nil {
 		return errors.Join(err, storeErr, step.rollBack(t))

@@ -94,7 +94,8 @@ func mergeCatalogs(replicas [2]replica, record membership.Record) (metadata.Cata
 	merged := m.mergeVolumes()
 	isSame := func(a, b Entry) bool { return a.ID == b.ID && a.Generation == b.Generation }
 	merged.Generation = floor
-	if !slices.EqualFunc(merged.Volumes, newest.Volumes, isSame) || !slices.Equal(merged.Tombstones, newest.Tombstones) {
+	hasSameVolumes := slices.EqualFunc(merged.Volumes, newest.Volumes, isSame) && slices.Equal(merged.Tombstones, newest.Tombstones)
+	if !hasSameVolumes || !slices.Equal(merged.StoppedVMs, newest.StoppedVMs) {
 		merged.Generation = m.generation
 	}
 	return merged, nil

@@ -76,13 +76,17 @@ func (p *Pair) describeHost() (host admin.Host) {
 	return host
 }
 
+// GetPeerHost returns nil unless the peer is connected and has described its server.
+func (p *Pair) GetPeerHost() *admin.Host {
+	if p.session == nil {
+		return nil
+	}
+	return p.session.peerHost
+}
+
 // AddHosts adds what this node knows about both servers to status.
 func (p *Pair) AddHosts(status *admin.Status) {
-	var peerHost *admin.Host
-	if p.session != nil {
-		peerHost = p.session.peerHost
-	}
-	status.AddHosts(p.describeHost(), peerHost)
+	status.AddHosts(p.describeHost(), p.GetPeerHost(), p.ListStoppedVMs())
 }
 
 // reportLostData logs that this node lacks data that it had. finding follows the node's name. A status keeps the first.

@@ -1,7 +1,9 @@
 package hooks
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -9,115 +11,158 @@ import (
 	"twindisk/internal/control/admin"
 )
 
-// This file runs on_check, which lists the VMs' definitions and states.
+// This file runs on_check, which lists the hooks' features, and the VMs' definitions and states.
 
 const (
 	checkEvent    = "check"
 	checkInterval = 5 * time.Second
-	// libvirt is still busy with a disk when QEMU opens it, so several checks follow that.
-	attachmentCheckCount, attachmentCheckInterval = 4, 250 * time.Millisecond
+	// A VM's manager is still busy with a change when the node sees it, so several checks follow each.
+	requestedCheckCount, requestedCheckInterval = 4, 250 * time.Millisecond
+	// maxStartDuration is how long a VM's process may be without a disk before that is a problem.
+	maxStartDuration = 4 * time.Second
 )
 
-// vmList is the latest result of on_check.
-type vmList struct {
-	vms     []admin.VM
-	isKnown bool
-	// waitingNames lists the VMs whose state was "waiting".
-	waitingNames []string
-	// roleCount is that of the Runner when the check started.
-	roleCount int
+var statesByWord = map[string]admin.VMState{
+	"running": admin.VMRunning, "paused": admin.VMPaused, "waiting": admin.VMStarting, "migrating": admin.VMMigrating,
+	"off": admin.VMOff, "saved": admin.VMSaved, "crashed": admin.VMCrashed, "stopped": admin.VMDown,
 }
 
-// StartChecks runs on_check periodically until Close. getOffState selects the VMs that are off, and have not crashed.
-func (r *Runner) StartChecks(getOffState func() OffState) {
+// Check is the result of one run of on_check.
+type Check struct {
+	// Features may be set even if Err is not nil.
+	Features []string
+	VMs      []admin.VM
+	Err      error
+}
+
+// pendingCheck is a run that has not ended. Its done is closed once it has.
+type pendingCheck struct {
+	Check
+	done chan struct{}
+}
+
+type checkState struct {
+	// latest is nil until a run has ended. next has not begun.
+	latest *Check
+	next   *pendingCheck
+	// requests holds a value after RequestChecks.
+	requests chan struct{}
+}
+
+// StartChecks runs on_check periodically until Close, and passes each result to onCheck first. Each run gets getOffState.
+func (r *Runner) StartChecks(getOffState func() OffState, onCheck func(Check)) {
 	if len(r.config.OnCheck) == 0 {
 		return
 	}
 	r.wait.Go(func() {
-		for r.ctx.Err() == nil {
-			r.runCheck(getOffState)
-			r.waitForNextCheck(getOffState)
+		startTimes := map[string]time.Time{}
+		for remainingCount := 0; r.ctx.Err() == nil; remainingCount = r.waitForNextCheck(remainingCount) {
+			r.mutex.Lock()
+			current := r.checks.next
+			r.checks.next = &pendingCheck{done: make(chan struct{})}
+			r.mutex.Unlock()
+			current.Check = r.runCheck(getOffState())
+			startTimes = markWaitingVMs(current.VMs, startTimes)
+			onCheck(current.Check)
+			r.mutex.Lock()
+			r.checks.latest = &current.Check
+			r.mutex.Unlock()
+			close(current.done)
 		}
 	})
 }
 
-// NotifyNBDAttachment says that a libvirt domain has opened an NBD disk, to which on_check may have to give a reconnect-delay. It does not block.
-func (r *Runner) NotifyNBDAttachment() {
+// RequestChecks follows an event that may change a VM's state. It does not block.
+func (r *Runner) RequestChecks() {
 	select {
-	case r.nbdAttachments <- struct{}{}:
+	case r.checks.requests <- struct{}{}:
 	default:
 	}
 }
 
-// waitForNextCheck also runs the checks that follow NotifyNBDAttachment.
-func (r *Runner) waitForNextCheck(getOffState func() OffState) {
-	timeout := time.After(checkInterval)
-	for remainingCount := 0; ; {
-		var attachmentTimer <-chan time.Time
-		if remainingCount > 0 {
-			attachmentTimer = time.After(attachmentCheckInterval)
-		}
-		select {
-		case <-r.nbdAttachments:
-			remainingCount = attachmentCheckCount
-		case <-attachmentTimer:
-			remainingCount--
-			r.listVMs(getOffState, false)
-		case <-timeout:
-			return
-		case <-r.ctx.Done():
-			return
-		}
+// WaitForCheck returns the result of the first run that begins after the call.
+func (r *Runner) WaitForCheck(ctx context.Context) Check {
+	r.mutex.Lock()
+	next := r.checks.next
+	r.mutex.Unlock()
+	select {
+	case <-next.done:
+		return next.Check
+	case <-ctx.Done():
+		return Check{Err: ctx.Err()}
 	}
 }
 
-func (r *Runner) runCheck(getOffState func() OffState) { r.listVMs(getOffState, true) }
+// waitForNextCheck takes and returns the number of requested checks that are yet to begin.
+func (r *Runner) waitForNextCheck(remainingCount int) int {
+	select {
+	case <-time.After(requestedCheckInterval):
+	case <-r.ctx.Done():
+	}
+	if remainingCount > 0 && len(r.checks.requests) == 0 {
+		return remainingCount - 1
+	}
+	select {
+	case <-r.checks.requests:
+		return requestedCheckCount - 1
+	case <-time.After(checkInterval - requestedCheckInterval):
+	case <-r.ctx.Done():
+	}
+	return 0
+}
 
-// listVMs runs on_check. Only a run that isPeriodic counts towards the two at which a waiting VM is a problem.
-func (r *Runner) listVMs(getOffState func() OffState, isPeriodic bool) {
-	r.mutex.Lock()
-	list, expectsRunning, wereWaiting := vmList{roleCount: r.roleCount}, r.isPromoted && !r.isRoleRunning, r.vmList.waitingNames
-	previousVMs := r.vmList.vms
-	r.mutex.Unlock()
+func (r *Runner) runCheck(offState OffState) Check {
 	var output strings.Builder
-	environment := getOffState().formatEnvironment()
-	_, err := runProcess(r.ctx, r.config, invocation{event: checkEvent, arguments: r.config.OnCheck, environment: environment, result: &output})
-	if err == nil {
-		// A VM that powers off during the check would look stopped.
-		list.vms, err = parseVMs(output.String(), expectsRunning && slices.Equal(environment, getOffState().formatEnvironment()))
+	hook := invocation{event: checkEvent, arguments: r.config.OnCheck, environment: offState.formatEnvironment(), result: &output}
+	_, err := runProcess(r.ctx, r.config, hook)
+	check := parseCheck(output.String())
+	if err != nil {
+		check.VMs, check.Err = nil, err
 	}
-	for index, vm := range list.vms {
-		if vm.IsWaiting { // A VM that is booting has until the next check.
-			list.waitingNames = append(list.waitingNames, vm.Name)
-			list.vms[index].IsWaiting = slices.Contains(wereWaiting, vm.Name) && (isPeriodic || slices.Contains(previousVMs, vm))
-		}
-	}
-	if !isPeriodic {
-		list.waitingNames = wereWaiting
-	}
-	list.isKnown = err == nil
 	r.mutex.Lock()
 	_, hasFailed := r.failures[checkEvent]
-	r.vmList = list
 	r.mutex.Unlock()
-	if r.ctx.Err() == nil && (err != nil || hasFailed) {
-		r.recordResult(checkEvent, checkEvent, err)
+	if r.ctx.Err() == nil && (check.Err != nil || hasFailed) {
+		r.recordResult(checkEvent, checkEvent, check.Err)
 	}
+	return check
 }
 
-func parseVMs(output string, expectsRunning bool) (vms []admin.VM, err error) {
-	const maxVMCount, maxLineLength = 4096, 256
-	for line := range strings.Lines(output) {
-		fields := strings.SplitN(strings.TrimSpace(line), " ", 3)
-		if len(fields) < 3 || !slices.Contains([]string{"running", "waiting", "off", "stopped"}, fields[0]) || len(line) > maxLineLength || len(vms) == maxVMCount {
-			return nil, fmt.Errorf("line %d is %.80q, expected `running|waiting|off|stopped DIGEST NAME`, in at most %d lines of %d bytes", len(vms)+1, line, maxVMCount, maxLineLength)
+// markWaitingVMs takes and returns the time since which each VM has been starting.
+func markWaitingVMs(vms []admin.VM, startTimes map[string]time.Time) map[string]time.Time {
+	next := map[string]time.Time{}
+	for index, vm := range vms {
+		if vm.State != admin.VMStarting {
+			continue
 		}
-		vms = append(vms, admin.VM{Name: fields[2], Digest: fields[1], IsDown: expectsRunning && fields[0] == "stopped", IsWaiting: expectsRunning && fields[0] == "waiting"})
+		if next[vm.Name] = startTimes[vm.Name]; next[vm.Name].IsZero() {
+			next[vm.Name] = time.Now()
+		} else if time.Since(next[vm.Name]) >= maxStartDuration {
+			vms[index].State = admin.VMWaiting
+		}
 	}
-	return vms, nil
+	return next
 }
 
-// DescribeHost returns the hooks and the VMs of the node's server.
+func parseCheck(output string) (check Check) {
+	const maxLineCount, maxLineLength = 4096, 256
+	for index, line := range slices.Collect(strings.Lines(strings.TrimPrefix(output, "\ufeff"))) {
+		fields := strings.SplitN(strings.TrimSpace(line), " ", 3)
+		isBounded := len(line) <= maxLineLength && index < maxLineCount
+		switch state := statesByWord[fields[0]]; {
+		case isBounded && fields[0] == "features":
+			check.Features = append(check.Features, strings.Fields(line)[1:]...)
+		case isBounded && state != "" && len(fields) == 3 && fields[1] != "":
+			check.VMs = append(check.VMs, admin.VM{Name: fields[2], Digest: fields[1], State: state})
+		default:
+			return Check{Features: check.Features, Err: fmt.Errorf("line %d is %.80q, expected `STATE DIGEST NAME` or `features NAME...`, "+
+				"in at most %d lines of %d bytes", index+1, line, maxLineCount, maxLineLength)}
+		}
+	}
+	return check
+}
+
+// DescribeHost returns the hooks of the node's server, and its VMs as on_check has listed them.
 func (r *Runner) DescribeHost() (host admin.Host) {
 	for key, arguments := range r.config.ListHooks() {
 		if len(arguments) > 0 && key != "on_"+divergenceEvent {
@@ -127,17 +172,10 @@ func (r *Runner) DescribeHost() (host admin.Host) {
 	slices.Sort(host.Hooks)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	host.VMs, host.HasVMList = slices.Clone(r.vmList.vms), r.vmList.isKnown
-	for index := range host.VMs {
-		host.VMs[index].IsDown = host.VMs[index].IsDown && r.vmList.roleCount == r.roleCount
-		host.VMs[index].IsWaiting = host.VMs[index].IsWaiting && r.vmList.roleCount == r.roleCount
+	if check := r.checks.latest; check != nil {
+		host.Features, host.VMs, host.HasVMList = check.Features, slices.Clone(check.VMs), check.Err == nil
 	}
-	failures := r.getFailuresLocked()
-	for _, group := range []string{"role", quorumGroup, checkEvent, divergenceEvent} {
-		if failure, hasFailed := failures[group]; hasFailed {
-			host.HookFailures = append(host.HookFailures, failure)
-		}
-	}
-	host.HasFinishedPromotion = r.isPromoted && !r.isRoleRunning
+	host.HookFailures = slices.Sorted(maps.Values(r.getFailuresLocked()))
+	host.IsRoleHookRunning = r.isRoleRunning
 	return host
 }

@@ -2,11 +2,13 @@ package hooks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -20,12 +22,14 @@ import (
 
 	"twindisk/internal/base/cpu"
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/vmstate"
 )
 
 // maxOutputBytes bounds the end of a hook's output that is quoted.
 const maxOutputBytes = 1024
+
+// maxResultBytes exceeds what parseCheck accepts.
+const maxResultBytes = 2 << 20
 
 const plannedVariable = "TWINDISK_PLANNED=1"
 
@@ -49,41 +53,22 @@ type invocation struct {
 	isRepeated bool
 }
 
-// OffState tells a hook which definitions are off: those that are in PoweredOffVMs or use one of Volumes, unless their name is in RequiredVMs.
-type OffState struct {
-	Volumes, PoweredOffVMs, RequiredVMs []string
+func (hook invocation) getTimeout(cfg *config.Node) time.Duration {
+	if hook.event == migrateEvent {
+		return max(cfg.HookTimeout, migrationTimeout)
+	}
+	return cfg.HookTimeout
 }
 
-// mergeLater returns a state that keeps off the VMs of s and those of later. A VM that is off by s stays so, also if later requires it.
-func (s OffState) mergeLater(later OffState) OffState {
-	union := func(first, second []string) []string {
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
-	}
-	offVMs := union(s.PoweredOffVMs, later.PoweredOffVMs)
-	requiredVMs := slices.DeleteFunc(union(s.RequiredVMs, later.RequiredVMs), func(name string) bool { return slices.Contains(offVMs, name) })
-	return OffState{Volumes: union(s.Volumes, later.Volumes), PoweredOffVMs: offVMs, RequiredVMs: requiredVMs}
-}
-
-func (s OffState) formatEnvironment() []string {
-	return []string{
-		"TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(s.Volumes, " "),
-		"TWINDISK_POWERED_OFF_VMS=" + strings.Join(s.PoweredOffVMs, "\n"), "TWINDISK_REQUIRED_VMS=" + strings.Join(s.RequiredVMs, "\n"),
-	}
+// formatHost returns the part of address before its port, with the brackets of an IPv6 address.
+func formatHost(address string) string {
+	host, _, _ := net.SplitHostPort(address) // The configuration is valid.
+	return strings.TrimSuffix(net.JoinHostPort(cmp.Or(host, "0.0.0.0"), ""), ":")
 }
 
 // newPromotion returns a run of on_promote that starts no VM which is off by offState.
 func newPromotion(cfg *config.Node, term uint64, offState OffState) invocation {
 	return invocation{event: promoteEvent, arguments: cfg.OnPromote, environment: append(offState.formatEnvironment(), formatTerm(term))}
-}
-
-func formatVMProcesses(cfg *config.Node) []string {
-	processes := attachment.ListProcesses(cfg.VolatileDirectory())
-	format := func(pids []int) string { return strings.Trim(fmt.Sprint(pids), "[]") }
-	return []string{
-		"TWINDISK_VM_PIDS=" + format(processes.Owners), "TWINDISK_NBD_DISKS=" + strings.Join(processes.NBDDisks, " "),
-		"TWINDISK_ATTACHED_PIDS=" + format(processes.Attached), "TWINDISK_DETACHED_PIDS=" + format(processes.Detached),
-		"TWINDISK_STARTED_VM_PIDS=" + format(processes.Started), "TWINDISK_STARTED_VHOST_PIDS=" + format(processes.StartedVhost),
-	}
 }
 
 func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
@@ -126,6 +111,9 @@ func checkProgram(key string, arguments []string) error {
 
 // runProcess runs the hook, in the hook service if there is one, and returns the end of its output if it succeeds.
 func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
+	if hook.event == promoteEvent && isStopping(cfg) {
+		return "", ErrStopping
+	}
 	hook.environment = slices.Concat(formatVMProcesses(cfg), hook.environment)
 	if cfg.HasHookService() {
 		return runInService(ctx, cfg, hook)
@@ -136,15 +124,13 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 // runChild runs the hook in its own process group, which it kills when ctx ends
 // or hook_timeout passes. Processes that a finished hook left running stay.
 func runChild(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
-	// With a pipe, a VM that inherited the output would get SIGPIPE after the node exits.
-	fd, err := unix.MemfdCreate("twindisk-hook-output", unix.MFD_CLOEXEC)
+	output, err := createOutputFile()
 	if err != nil {
-		return "", fmt.Errorf("create the output file: %w", err)
+		return "", err
 	}
-	output := os.NewFile(uintptr(fd), "hook output")
 	defer output.Close()
 
-	ctx, cancel := context.WithTimeout(ctx, cfg.HookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, hook.getTimeout(cfg))
 	defer cancel()
 	command := exec.CommandContext(ctx, hook.arguments[0], hook.arguments[1:]...)
 	command.Env = slices.Concat(
@@ -158,11 +144,18 @@ func runChild(ctx context.Context, cfg *config.Node, hook invocation) (string, e
 			"TWINDISK_VHOST_DIRECTORY=" + cfg.VhostDirectory(),
 			"TWINDISK_NBD_SOCKET=" + cfg.NBDSocketPath(),
 			"TWINDISK_VMSTATE_OBJECT=" + vmstate.FormatObject(cfg.VMStateSocketPath()),
+			"TWINDISK_LISTEN_HOST=" + formatHost(cfg.ListenAddress), "TWINDISK_PEER_HOST=" + formatHost(cfg.PeerAddress),
 		},
 		hook.environment)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
 	if hook.result != nil {
-		command.Stdout = hook.result
+		result, err := createOutputFile()
+		if err != nil {
+			return "", err
+		}
+		defer result.Close()
+		defer io.Copy(hook.result, io.NewSectionReader(result, 0, maxResultBytes)) //nolint:errcheck // It copies between two kinds of memory.
+		command.Stdout = result
 	}
 	if hook.lock != nil {
 		command.ExtraFiles = []*os.File{hook.lock}
@@ -190,7 +183,7 @@ func runChild(ctx context.Context, cfg *config.Node, hook invocation) (string, e
 			return command.Wait()
 		})
 	}
-	if hook.event == promoteEvent || hook.event == divergenceEvent {
+	if hook.event == promoteEvent || hook.event == receiveEvent || hook.event == divergenceEvent {
 		err = runWithoutAmbientCapabilities(run)
 	} else {
 		err = run()
@@ -199,12 +192,21 @@ func runChild(ctx context.Context, cfg *config.Node, hook invocation) (string, e
 		return readTail(output), nil
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		err = fmt.Errorf("killed after hook_timeout (%v)", cfg.HookTimeout)
+		err = fmt.Errorf("killed after hook_timeout (%v)", hook.getTimeout(cfg))
 	}
 	if tail := readTail(output); tail != "" {
 		return "", fmt.Errorf("%w, with output %q", err, tail)
 	}
 	return "", err
+}
+
+// createOutputFile replaces a pipe, with which a VM that inherited the output would get SIGPIPE after the node exits.
+func createOutputFile() (*os.File, error) {
+	fd, err := unix.MemfdCreate("twindisk-hook-output", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create the output file: %w", err)
+	}
+	return os.NewFile(uintptr(fd), "hook output"), nil
 }
 
 func readTail(file *os.File) string {

@@ -29,9 +29,9 @@ const (
 	maxRetryDelay     = 10 * time.Second
 )
 
-var errInterrupted = errors.New("the hook was interrupted by a role change or a shutdown")
+var errInterrupted = errors.New("the hook was interrupted by a role change, a command or a shutdown")
 
-// Runner runs a node's hooks. Any goroutine may call its methods, and only StartVM, StopGuests, CancelPromotion and Close block.
+// Runner runs a node's hooks. Any goroutine may call its methods, and only those for one VM, WaitForCheck, StopGuests, CancelPromotion and Close block.
 //
 // Role hooks run one at a time. A role change kills the running hook of an earlier
 // change and cancels its retries. The exception is an unplanned on_demote:
@@ -45,10 +45,9 @@ type Runner struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	wait   sync.WaitGroup
-	// roleSemaphore is held while a role hook runs, also that of StartVM.
-	roleSemaphore *semaphore.Weighted
-	// nbdAttachments holds a value after NotifyNBDAttachment.
-	nbdAttachments chan struct{}
+	// roleSemaphore is held while a role hook runs, also that of StartVMInRole.
+	roleSemaphore         *semaphore.Weighted
+	startSlots, killSlots *semaphore.Weighted
 	// reportChanges holds a value while reportSaver has yet to save a change of the reports.
 	reportChanges chan struct{}
 	reportSaver   sync.WaitGroup
@@ -65,12 +64,9 @@ type Runner struct {
 	cancelPromotion                context.CancelFunc
 	runningReports, pendingReports reportBatch
 	isReporting                    bool
-	failures                       map[string]string // By hook group: "role", quorumGroup, checkEvent or divergenceEvent.
-	// roleCount counts the role changes, and isPromoted describes the latest.
-	roleCount  int
-	isPromoted bool
-	vmList     vmList
-	quorum     quorumState
+	failures                       map[string]string // By hook group: "role", killGroup, quorumGroup, checkEvent or divergenceEvent.
+	checks                         checkState
+	quorum                         quorumState
 }
 
 type roleChange struct {
@@ -90,7 +86,9 @@ func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Runner{
 		config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1),
-		nbdAttachments: make(chan struct{}, 1), reportChanges: make(chan struct{}, 1), failures: map[string]string{},
+		startSlots: semaphore.NewWeighted(maxParallelCount), killSlots: semaphore.NewWeighted(maxParallelCount),
+		checks:        checkState{next: &pendingCheck{done: make(chan struct{})}, requests: make(chan struct{}, 1)},
+		reportChanges: make(chan struct{}, 1), failures: map[string]string{},
 		GetRetryOffState: func() OffState { return OffState{} },
 	}
 	r.endOrphan()
@@ -190,7 +188,6 @@ func (r *Runner) queueRole(change roleChange) {
 	if r.ctx.Err() != nil {
 		return
 	}
-	r.roleCount, r.isPromoted = r.roleCount+1, change.event == promoteEvent
 	r.pendingRoles = append(slices.DeleteFunc(r.pendingRoles, func(pending roleChange) bool {
 		if pending.planned != nil || pending.event == promoteEvent {
 			pending.finish(errInterrupted)
@@ -245,6 +242,7 @@ func (r *Runner) runRoleHooks() {
 			r.quorum.isDemoted = true
 			r.mutex.Unlock()
 		}
+		r.RequestChecks()
 		change.finish(err)
 		cancelAttempt()
 	}
@@ -301,7 +299,7 @@ func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, gr
 		if output != "" {
 			r.logger.Warn("hook printed a message", "hook", formatHookName(hook.event), "output", output)
 		}
-		if attemptContext.Err() != nil {
+		if attemptContext.Err() != nil || errors.Is(err, ErrStopping) {
 			return errInterrupted
 		}
 		r.recordResult(group, hook.event, err)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ import (
 
 const (
 	maxRequestBytes       = 16 << 20
-	maxServiceConnections = 64
+	maxServiceConnections = 128
 	requestReadTimeout    = 10 * time.Second
 )
 
@@ -114,7 +115,7 @@ func (s *service) handleRequest(conn *net.UnixConn) (reply serviceReply, err err
 		ctx = context.WithoutCancel(ctx)
 	}
 	var result strings.Builder
-	if hook.event == checkEvent {
+	if hook.event == checkEvent || hook.event == receiveEvent {
 		hook.result = &result
 	}
 	reply.Output, err = runChild(ctx, settings, hook)
@@ -123,8 +124,10 @@ func (s *service) handleRequest(conn *net.UnixConn) (reply serviceReply, err err
 }
 
 // getSemaphore returns nil for a planned on_demote, which takes long and must not delay an unplanned one.
+// The runs for one VM need none either: they run in parallel, and the node orders those for the same VM.
 func (s *service) getSemaphore(request serviceRequest) *semaphore.Weighted {
 	switch {
+	case slices.ContainsFunc(request.Environment, func(variable string) bool { return strings.HasPrefix(variable, vmVariable) }):
 	case request.Event == promoteEvent || request.isUnplannedDemotion():
 		return s.roleSemaphore
 	case request.Event == suspendEvent || request.Event == resumeEvent:
@@ -137,7 +140,7 @@ func (s *service) getSemaphore(request serviceRequest) *semaphore.Weighted {
 func runInService(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
 	const killTimeout = 2 * time.Second
 	// The hook may wait for one of an earlier node.
-	ctx, cancel := context.WithTimeout(ctx, 2*cfg.HookTimeout+killTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cfg.HookTimeout+hook.getTimeout(cfg)+killTimeout)
 	defer cancel()
 	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: cfg.HookSocketPath()})
 	if err != nil {
@@ -155,13 +158,14 @@ func runInService(ctx context.Context, cfg *config.Node, hook invocation) (strin
 	if err = json.NewEncoder(conn).Encode(request); err == nil {
 		err = json.NewDecoder(conn).Decode(&reply)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return "", fmt.Errorf("no reply from the hook service at %s: %w", cfg.HookSocketPath(), err)
-	case reply.Error != "":
-		return "", errors.New(reply.Error)
-	case hook.result != nil:
+	}
+	if hook.result != nil {
 		_, err = io.WriteString(hook.result, reply.Result)
+	}
+	if reply.Error != "" {
+		return "", errors.New(reply.Error)
 	}
 	return reply.Output, err
 }

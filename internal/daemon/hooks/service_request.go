@@ -20,7 +20,7 @@ type serviceRequest struct {
 }
 
 type serviceReply struct {
-	// Output is the result of runChild, and Result the standard output of on_check.
+	// Output is the result of runChild, and Result the standard output of checkEvent or receiveEvent.
 	Output string `json:"output"`
 	Result string `json:"result"`
 	Error  string `json:"error"`
@@ -39,6 +39,8 @@ var (
 		"TWINDISK_TERM":                numberPattern,
 		"TWINDISK_PLANNED":             numberPattern,
 		shutdownTimeoutVariable:        numberPattern,
+		"TWINDISK_VM_PID":              numberPattern,
+		"TWINDISK_MIGRATION_TICKET":    regexp.MustCompile(`^[A-Za-z0-9._:-]*$`),
 		"TWINDISK_VM_PIDS":             pidListPattern,
 		"TWINDISK_ATTACHED_PIDS":       pidListPattern,
 		"TWINDISK_DETACHED_PIDS":       pidListPattern,
@@ -60,6 +62,7 @@ func (r serviceRequest) isUnplannedDemotion() bool {
 func (r serviceRequest) buildInvocation(cfg *config.Node) (invocation, error) {
 	arguments := map[string][]string{
 		promoteEvent: cfg.OnPromote, demoteEvent: cfg.OnDemote, checkEvent: cfg.OnCheck,
+		receiveEvent: cfg.OnPromote, migrateEvent: cfg.OnDemote,
 		suspendEvent: cfg.OnQuorum, resumeEvent: cfg.OnQuorum, divergenceEvent: cfg.OnDivergence,
 	}[r.Event]
 	if len(arguments) == 0 {

@@ -13,7 +13,7 @@ func TestDemotionKillsTheStartOfAVM(t *testing.T) {
 	f := newFixture(t, `echo "$TWINDISK_EVENT $TWINDISK_VM" >>log; [ -z "$TWINDISK_VM" ] || sleep 600`)
 	result := make(chan error)
 	go func() {
-		_, err := f.StartVM(t.Context(), "web", func() (uint64, error) { return 1, nil })
+		_, err := f.StartVMInRole(t.Context(), "web", func() (uint64, error) { return 1, nil })
 		result <- err
 	}()
 	f.waitForLog("promote web\n")

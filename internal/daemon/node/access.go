@@ -14,18 +14,18 @@ import (
 	"twindisk/internal/serve/attachment"
 )
 
-// checkAccess fails unless a process of userID may open exportName, which names a volume or a snapshot.
-func (f *frontend) checkAccess(userID int, isVM bool, exportName string) error {
-	allowed, err := f.filterAllowedExports(userID, isVM, []string{exportName})
+// checkAccess fails unless client may open exportName, which names a volume or a snapshot.
+func (f *frontend) checkAccess(client access.Client, exportName string) error {
+	allowed, err := f.filterAllowedExports(client, []string{exportName})
 	if err == nil && len(allowed) == 0 {
-		err = fmt.Errorf("user %d: %w", userID, access.ErrDenied)
+		err = fmt.Errorf("user %d: %w", client.UserID, access.ErrDenied)
 	}
 	return err
 }
 
-// filterAllowedExports removes from exportNames those that a process of userID may not open.
-func (f *frontend) filterAllowedExports(userID int, isVM bool, exportNames []string) ([]string, error) {
-	if access.IsTrusted(userID) {
+// filterAllowedExports removes from exportNames those that client may not open.
+func (f *frontend) filterAllowedExports(client access.Client, exportNames []string) ([]string, error) {
+	if access.IsTrusted(client.UserID) {
 		return exportNames, nil
 	}
 	policy, err := access.LoadPolicy(f.config.VMUserDirectory())
@@ -33,11 +33,11 @@ func (f *frontend) filterAllowedExports(userID int, isVM bool, exportNames []str
 		return nil, err
 	}
 	return slices.DeleteFunc(exportNames, func(name string) bool {
-		return !policy.Allows(userID, isVM, f.describeTarget(name))
+		return !policy.Allows(client, f.describeTarget(name))
 	}), nil
 }
 
-// describeTarget returns a target without an owner if exportName names no served volume.
+// describeTarget returns a target without VMs if exportName names no served volume.
 func (f *frontend) describeTarget(exportName string) access.Target {
 	volumeName, snapshotName, isSnapshot := strings.Cut(exportName, admin.SnapshotSeparator)
 	name, _ := attachment.ParseName(volumeName)
@@ -47,7 +47,8 @@ func (f *frontend) describeTarget(exportName string) access.Target {
 	isNameReused := server != nil && server.volume.IsNameReused
 	f.mutex.Unlock()
 	if server != nil {
-		target = access.Target{Names: []string{server.registry.GetQualifiedName()}, OwnerPID: server.registry.GetOwnerPID()}
+		qualifiedName := attachment.FormatQualifiedName(name, server.id)
+		target = access.Target{Names: []string{qualifiedName}, VMPIDs: f.vms.history.ListPIDs(qualifiedName)}
 		if !isNameReused { // Otherwise a definition with the plain name may be that of the previous customer.
 			target.Names = append(target.Names, name)
 		}

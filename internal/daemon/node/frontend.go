@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/export"
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/daemon/hooks"
 	"twindisk/internal/daemon/metrics"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/store"
@@ -32,7 +30,7 @@ type frontend struct {
 	tokens   tokens
 	vmState  *vmstate.Server
 	nbd      *nbd.Server
-	hooks    *hooks.Runner
+	vms      *vmManager
 	recorder metrics.Recorder
 	domain   congestion.Domain
 
@@ -51,15 +49,11 @@ type frontend struct {
 	exports     export.Set
 	servers     map[string]*volumeServer
 	isSuspended bool
-	// hasStoppedGuests lasts from StopGuests until the demotion, or StartGuests.
-	hasStoppedGuests bool
-	// cancelGuestWatch is nil before the first promotion.
-	cancelGuestWatch context.CancelFunc
 }
 
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
-	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
-	f.hooks.GetRetryOffState = f.getRetryOffState
+	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, servers: map[string]*volumeServer{}}
+	f.vms = newVMManager(settings, &f.tokens, logger)
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
 	if f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger); err != nil {
@@ -117,7 +111,7 @@ func (f *frontend) loadRegistry(name string) *attachment.Registry {
 
 // ReportDivergences implements pair.Frontend.
 func (f *frontend) ReportDivergences(reports []divergence.Report) {
-	f.hooks.NotifyDivergences(reports...)
+	f.vms.hooks.NotifyDivergences(reports...)
 	const maxLogLines = 100
 	for _, report := range reports[:min(len(reports), maxLogLines)] {
 		f.logger.Error("divergence", "volume", report.Volume, "offset", report.Offset, "length", report.Length,
@@ -134,7 +128,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	defer f.mutex.Unlock()
 	status.ListenAddress, status.PeerAddress = f.config.ListenAddress, f.config.PeerAddress
 	f.fillSnapshotStatus(status)
-	f.fillGuestStatusLocked(status)
+	f.vms.fillStatus(status)
 	for index := range status.Volumes {
 		volume := &status.Volumes[index]
 		volume.QualifiedName = attachment.FormatQualifiedName(volume.Name, volume.ID)
@@ -178,7 +172,7 @@ func (f *frontend) close() error {
 		f.vmState.Close()
 	}
 	f.nbd.Close()
-	f.hooks.Close()
+	f.vms.close()
 	f.connections.Close()
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/vhostuser"
+	"twindisk/internal/serve/vmhistory"
 )
 
 // identifyVhostClient counts only a hypervisor as a VM. Another program may stand for several in turn.
@@ -40,6 +41,8 @@ type grant struct {
 	device   block.Device
 	// needsLoad means that a restored client must have shown its save IDs.
 	needsLoad bool
+	// connection is nil on NBD.
+	connection *vmhistory.Connection
 }
 
 // acquireGrant uses uri unless that is zero.
@@ -50,6 +53,10 @@ func (s *volumeServer) acquireGrant(ctx context.Context, identity holder.Identit
 	go func() {
 		done <- s.tokens.run(context.Background(), func(t *task.Task) (err error) {
 			s.tokens.refreshProcesses(s.id)
+			// A migration would complete without Load, and leave the VM without its disk.
+			if identity.IsIncoming && !s.tokens.registry.IsKnown(identity.Process) && !s.vmState.HasClient(identity.Process.PID) {
+				return holder.ErrNotLoaded
+			}
 			if uri.IsZero() {
 				g.session, err = s.tokens.registry.Attach(t, identity, s.id)
 			} else {
@@ -87,10 +94,20 @@ func (s *volumeServer) acquireVhostGrant(ctx context.Context, client attachment.
 		return nil, block.ErrFenced
 	}
 	g.needsLoad = g.needsLoad && (client.IsHypervisor || client.PID == 0)
+	g.connection = s.recordConnection(client, vmhistory.VhostUser)
 	return g, nil
 }
 
+// recordConnection follows the admission of client.
+func (s *volumeServer) recordConnection(client attachment.Client, access vmhistory.Access) *vmhistory.Connection {
+	if client.IsHypervisor {
+		defer s.vms.hooks.RequestChecks()
+	}
+	return s.vms.history.Connect(client, attachment.FormatQualifiedName(s.name, s.id), access)
+}
+
 func (s *volumeServer) releaseVhostGrant(client attachment.Client) {
+	s.vms.history.RecordDetachment(client.Process, attachment.FormatQualifiedName(s.name, s.id))
 	s.tokens.call(func(*task.Task) { s.tokens.registry.Detach(holder.Process(client.Process), s.id) })
 }
 
@@ -98,7 +115,7 @@ func (g *grant) GetDevice() block.Device { return g.device }
 
 // Claim uses isRestored for a VM whose -incoming the node cannot see.
 func (g *grant) Claim(ctx context.Context, isRestored bool) (int64, error) {
-	return runForResult(ctx, g.tokens.pair, func(t *task.Task) (int64, error) {
+	savedSize, err := runForResult(ctx, g.tokens.pair, func(t *task.Task) (int64, error) {
 		if g.identity.Kind == holder.VM {
 			if err := g.tokens.registry.Claim(t, g.identity.Process); err != nil {
 				return 0, err
@@ -112,9 +129,14 @@ func (g *grant) Claim(ctx context.Context, isRestored bool) (int64, error) {
 		g.session.SetQueuesRunning(true)
 		return savedSize, nil
 	})
+	if err == nil {
+		g.connection.SetRunning(true)
+	}
+	return savedSize, err
 }
 
 func (g *grant) RecordQueuesStopped() {
+	g.connection.SetRunning(false)
 	g.tokens.call(func(*task.Task) { g.session.SetQueuesRunning(false) })
 }
 
@@ -123,6 +145,7 @@ func (g *grant) RecordGuestSize(size int64) {
 }
 
 func (g *grant) Close(hasDetached bool) {
+	g.connection.Close(hasDetached)
 	g.tokens.call(func(*task.Task) { g.session.Close(hasDetached) })
 }
 

@@ -8,9 +8,11 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/serve/access"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/nbd"
+	"twindisk/internal/serve/vmhistory"
 )
 
 // nbdTarget is the export that a client has named.
@@ -34,7 +36,7 @@ func (f *frontend) ListNames(userID int) []string {
 			names = append(names, listed.GetExportName())
 		}
 	}
-	names, _ = f.filterAllowedExports(userID, false, names) // Open reports the error.
+	names, _ = f.filterAllowedExports(access.Client{UserID: userID}, names) // Open reports the error.
 	return names
 }
 
@@ -58,7 +60,7 @@ func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err erro
 	if request.HasAllocationContext && !isImporter {
 		t.client.AssumeHypervisor()
 	}
-	if err := f.checkAccess(request.UserID, t.client.IsHypervisor, request.Name); err != nil {
+	if err := f.checkAccess(access.Client{UserID: request.UserID, PID: request.PID, IsVM: t.client.IsHypervisor}, request.Name); err != nil {
 		return t, err
 	}
 	if t.server, err = f.findServer(t.volumeName, isImporter && !t.client.IsVM()); err != nil {
@@ -94,8 +96,16 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	if err == nil && t.client.IsHypervisor && opened.IsWritable() {
 		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(t.server)
 	}
-	if err == nil && t.client.IsHypervisor && t.client.IsLibvirtDomain {
-		f.hooks.NotifyNBDAttachment()
+	if err == nil && !request.IsQuery {
+		kind, release := vmhistory.NBDReader, opened.Release
+		if opened.IsWritable() {
+			kind = vmhistory.NBDWriter
+		}
+		connection := t.server.recordConnection(t.client, kind)
+		opened.Release = func(hasDetached bool) {
+			connection.Close(hasDetached)
+			release(hasDetached)
+		}
 	}
 	return opened, err
 }

@@ -123,23 +123,26 @@ func (n *node) start(ctx context.Context) error {
 	}
 	options.GetCertificateExpiry, options.HoldSentinel = certificates.ownExpiry.Load, sentinels.Hold
 	space := &spaceMonitor{}
-	options.Host = host{n.frontend.hooks, space}
+	options.Host = host{n.frontend.vms, space}
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
-	n.service = &service{space: space, frontend: n.frontend, certificates: certificates}
+	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates}
 	if n.service.pair, err = n.frontend.newPair(options); err != nil {
 		return err
 	}
 	if err := n.frontend.listenForVMState(); err != nil {
 		return err
 	}
+	n.service.pair.HandleVMCommands(func(command admin.VMCommand) (string, error) {
+		return n.service.RunVMCommand(n.frontend.vms.ctx, command)
+	})
+	n.frontend.vms.start(n.frontend.serveAnnounced)
 	if err := n.startPair(ctx, slowStart); err != nil {
 		return err
 	}
+	n.frontend.vms.hooks.NotifyDivergences()
 	go n.watchRevocations(ctx, revoked)
 	go space.run(ctx, n.config, n.service.getPairStatus)
-	n.frontend.hooks.StartChecks(n.frontend.getCheckOffState)
-	n.frontend.hooks.NotifyDivergences()
 	return nil
 }
 
@@ -179,7 +182,7 @@ func (n *node) listenForOperator() error {
 	if n.config.MetricsAddress == "" {
 		return nil
 	}
-	sources := metrics.Sources{GetStatus: n.service.GetStatus, ListHookFailures: n.frontend.hooks.ListFailures, Recorder: &n.frontend.recorder}
+	sources := metrics.Sources{GetStatus: n.service.GetStatus, ListHookFailures: n.frontend.vms.hooks.ListFailures, Recorder: &n.frontend.recorder}
 	endpoint, err := metrics.Listen(n.config, sources, n.logger)
 	if err == nil {
 		n.closers = append(n.closers, endpoint.Close)

@@ -33,15 +33,16 @@ func (f *frontend) ApplyExports(set export.Set) {
 	f.applyMutex.Lock()
 	defer f.applyMutex.Unlock()
 	f.mutex.Lock()
-	previous, fencesClients := f.exports, f.hasStoppedGuests || f.doVMsFollowRole()
+	previous, fencesClients := f.exports, f.vms.getRole().isSwitching || f.vms.doVMsFollowRole()
 	isNewRole := !set.HasSamePromotion(previous) || set.IsSecondary != previous.IsSecondary
-	if f.exports = set; isNewRole {
-		f.hasStoppedGuests = false
-		f.stopWatchingGuestsLocked()
-	}
+	f.exports = set
 	f.mutex.Unlock()
+	f.vms.history.SetTerm(set.PromotionTerm)
 	if set.IsSecondary && !previous.IsSecondary {
-		f.notifyDemotion(set)
+		f.logger.Info("this node is the secondary")
+	}
+	if isNewRole && set.PromotionTerm == 0 {
+		f.vms.setRole(set)
 	}
 	if isNewRole {
 		f.tokens.demote(set.IsSecondary && fencesClients)
@@ -63,7 +64,8 @@ func (f *frontend) ApplyExports(set export.Set) {
 	}
 	f.serveAsPrimary(set.Volumes)
 	if isNewRole {
-		f.notifyPromotion(set)
+		f.logger.Info("this node serves as the primary", "promotion_term", set.PromotionTerm)
+		f.vms.setRole(set)
 	}
 }
 
@@ -129,7 +131,7 @@ func (f *frontend) serveAnnounced() {
 }
 
 func (f *frontend) serveAnnouncedLocked() {
-	if announced := f.announcement.Load(); announced != nil && f.exports.PromotionTerm == 0 && !f.doVMsFollowRole() {
+	if announced := f.announcement.Load(); announced != nil && f.exports.PromotionTerm == 0 && !f.vms.doVMsFollowRole() {
 		f.admitClients(f.updateServers(*announced))
 	}
 }
@@ -183,11 +185,11 @@ func (f *frontend) admitClients(servers []*volumeServer) {
 }
 
 func (f *frontend) newServer(volume export.Description) *volumeServer {
-	server := &volumeServer{volume: volume, id: volume.ID, name: volume.Name, recorder: &f.recorder, tokens: &f.tokens}
+	server := &volumeServer{volume: volume, id: volume.ID, name: volume.Name, recorder: &f.recorder, tokens: &f.tokens, vms: f.vms, vmState: f.vmState}
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: f.logger.With("volume", volume.Name),
-		KeepsTerm: !f.doVMsFollowRole(),
+		KeepsTerm: !f.vms.doVMsFollowRole(),
 	})
 	routed := f.tokens.addVolume(volume)
 	server.router, server.loop = routed.router, routed.loop.Executor.(*eventloop.Loop)

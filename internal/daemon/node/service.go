@@ -19,6 +19,7 @@ import (
 type service struct {
 	pair         *pair.Pair
 	frontend     *frontend
+	vms          *vmManager
 	certificates *certificateMonitor
 	space        *spaceMonitor
 }
@@ -77,9 +78,10 @@ func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 func (s *service) collectStatus(ctx context.Context) (admin.Status, error) {
 	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) {
 		status := s.pair.GetStatus()
-		for _, failure := range s.frontend.hooks.ListFailures() {
+		for _, failure := range s.vms.hooks.ListFailures() {
 			status.AddVMProblem(failure)
 		}
+		status.HasPerVMHooks = s.vms.isPerVM.Load()
 		s.pair.AddHosts(&status)
 		status.AddCertificates(s.certificates.listCertificates(s.pair.GetPeerCertificateExpiry()), time.Now())
 		s.certificates.addRevocationProblem(&status)

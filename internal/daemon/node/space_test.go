@@ -23,7 +23,7 @@ func TestStatusWarnsBeforeInodesRunOut(t *testing.T) {
 		var monitor spaceMonitor
 		monitor.measure(settings, nil)
 		var status admin.Status
-		status.AddHosts(admin.Host{Space: monitor.getSpace()}, nil)
+		status.AddHosts(admin.Host{Space: monitor.getSpace()}, nil, nil)
 		require.Len(t, status.Warnings, expectedCount, options)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
-	"time"
 
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
@@ -23,7 +22,7 @@ type tokens struct {
 	registry *holder.Registry
 	// supervisor is nil until the control loop has started it.
 	supervisor *holder.Supervisor
-	host       processHost
+	host       holderHost
 	volumes    map[uint64]routedVolume
 }
 
@@ -42,19 +41,19 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 		return nil, err
 	}
 	scheduler := task.NewScheduler(options.Executor)
-	k.volumes, k.host = map[uint64]routedVolume{}, newProcessHost()
+	k.volumes, k.host = map[uint64]routedVolume{}, f.vms.newHolderHost()
 	k.endpoint = forward.NewEndpoint(forward.Options{
 		Options: token.Options{
 			Self: options.Self, Scheduler: scheduler, TakeoverTimeout: options.TakeoverTimeout, Logger: options.Logger,
-			IsServing: func() bool { return k.pair.IsServing() }, DoClientsFollowRole: f.doVMsFollowRole,
+			IsServing: func() bool { return k.pair.IsServing() }, DoClientsFollowRole: f.vms.doVMsFollowRole,
 		},
 		NewExecutor: options.NewExecutor, Network: options.Network, Pool: pool, PeerTimeout: options.PeerTimeout,
-		IOHoldTimeout: options.IOHoldTimeout, AreGuestsSuspended: f.areGuestsSuspended,
+		IOHoldTimeout: options.IOHoldTimeout, AreGuestsSuspended: f.vms.hooks.AreGuestsSuspended,
 		OnAnnouncement: f.handleAnnouncement,
 	})
 	k.registry, err = holder.Open(holder.Options{
-		Scheduler: scheduler, Primary: k.endpoint, Host: f.newHolderHost(), Volatile: options.Volatile, Random: rand.Reader,
-		PeerTimeout: options.PeerTimeout, IOHoldTimeout: options.IOHoldTimeout, CheckInterval: time.Minute,
+		Scheduler: scheduler, Primary: k.endpoint, Host: k.host, Volatile: options.Volatile, Random: rand.Reader,
+		PeerTimeout: options.PeerTimeout, IOHoldTimeout: options.IOHoldTimeout,
 		Logger: options.Logger,
 	})
 	if err != nil {
@@ -64,7 +63,7 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 		k.registry.ImportVMs(listStartedVMs(f.config.VolatileDirectory()))
 	}
 	options.Network, options.OnPeerContact = k.endpoint.WrapNetwork(), k.endpoint.RecordPeerContact
-	options.BeginContentChange, options.DoVMsFollowRole = k.beginContentChange, f.doVMsFollowRole
+	options.BeginContentChange, options.DoVMsFollowRole = k.beginContentChange, f.vms.doVMsFollowRole
 	k.pair = pair.New(options)
 	scheduler.Post(func() { k.supervisor = holder.StartSupervisor(k.registry) })
 	return k.pair, nil

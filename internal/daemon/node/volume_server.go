@@ -12,12 +12,14 @@ import (
 	"twindisk/internal/control/export"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/metrics"
+	"twindisk/internal/serve/access"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/drain"
 	"twindisk/internal/serve/forward"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/throttle"
 	"twindisk/internal/serve/vhostuser"
+	"twindisk/internal/serve/vmstate"
 )
 
 // volumeServer serves one volume over both protocols.
@@ -33,6 +35,8 @@ type volumeServer struct {
 	backend, replica block.Device
 	router           *forward.Router
 	tokens           *tokens
+	vms              *vmManager
+	vmState          *vmstate.Server
 	// allowsRestore means that the next client that asks for a token needs no save ID.
 	allowsRestore atomic.Bool
 	// device is what the front ends use. It counts their requests, and passes them through throttle.
@@ -85,7 +89,9 @@ func (s *volumeServer) createSockets(f *frontend, logger *slog.Logger) (err erro
 	options := vhostuser.Options{
 		Path: path, QualifiedPath: f.config.VhostSocketPath(qualifiedName), Loop: s.loop, Device: s.device,
 		Barrier: &s.barrier, Serial: s.volume.Serial, Registry: s.registry, Store: f.connections, Logger: logger,
-		CheckUser:    func(userID int) error { return f.checkAccess(userID, true, name) },
+		CheckUser: func(userID, pid int) error {
+			return f.checkAccess(access.Client{UserID: userID, PID: pid, IsVM: true}, name)
+		},
 		AcquireGrant: s.acquireVhostGrant, ReleaseGrant: s.releaseVhostGrant,
 		CheckReady: func() error {
 			_, err := f.findServer(name, false)

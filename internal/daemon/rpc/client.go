@@ -146,6 +146,12 @@ func (c *Client) StartVM(ctx context.Context, name string) (output string, err e
 	return output, err
 }
 
+// RunVMCommand implements admin.Service.
+func (c *Client) RunVMCommand(ctx context.Context, command admin.VMCommand) (output string, err error) {
+	err = c.call(ctx, methodRunVMCommand, command, nil, &output)
+	return output, err
+}
+
 // ExpectVMStop implements admin.Service.
 func (c *Client) ExpectVMStop(ctx context.Context) error {
 	return c.call(ctx, methodExpectVMStop, empty{}, nil, &empty{})

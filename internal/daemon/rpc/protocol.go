@@ -33,6 +33,7 @@ const (
 	methodAttachVolume       = "attach-volume"
 	methodAllowRestore       = "allow-restore"
 	methodStartVM            = "start-vm"
+	methodRunVMCommand       = "run-vm-command"
 	methodExpectVMStop       = "expect-vm-stop"
 	methodSwitchover         = "switchover"
 	methodForcePromote       = "force-promote"

@@ -115,6 +115,9 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	addMethod(r, methodAllowRestore, func(ctx context.Context, volume nameArguments, _ progressFunc) (empty, error) {
 		return empty{}, service.AllowRestore(ctx, volume.Name)
 	})
+	addMethod(r, methodRunVMCommand, func(ctx context.Context, command admin.VMCommand, _ progressFunc) (string, error) {
+		return service.RunVMCommand(ctx, command)
+	})
 	addMethod(r, methodStartVM, func(ctx context.Context, vm nameArguments, _ progressFunc) (string, error) {
 		return service.StartVM(ctx, vm.Name)
 	})

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 )
 
 // ErrDenied does not tell whether the volume exists.
@@ -22,8 +21,16 @@ var ErrDenied = errors.New("a user other than root and the node's own may open o
 type Target struct {
 	// Names has each name under which a VM's definition may refer to the target.
 	Names []string
-	// OwnerPID identifies the VM process that has the volume, or is 0.
-	OwnerPID int
+	// VMPIDs identifies the VM processes that have the volume.
+	VMPIDs []int
+}
+
+// Client is a process at the other end of a socket.
+type Client struct {
+	UserID, PID int
+	// IsVM says that the process presents itself as a VM. Any process can do that, so it decides only for a user
+	// whom the hooks have not listed.
+	IsVM bool
 }
 
 // Policy holds the names that the hooks have listed for each VM's user, by user ID.
@@ -53,13 +60,12 @@ func LoadPolicy(directory string) (Policy, error) {
 	return policy, nil
 }
 
-// Allows reports that a process of the untrusted userID may open target. isVM says that the process presents itself
-// as a VM. Any process can do that, so it decides only for a user whom the hooks have not listed.
-func (p Policy) Allows(userID int, isVM bool, target Target) bool {
+// Allows reports that client, whose user is not trusted, may open target. A VM keeps a volume that it has, but gives
+// no right to its user, which all of libvirt's domains may share.
+func (p Policy) Allows(client Client, target Target) bool {
 	isTarget := func(name string) bool { return slices.Contains(target.Names, name) }
-	ownerID, hasOwner := getUserID(target.OwnerPID)
-	names, isListed := p[userID]
-	if hasOwner && ownerID == userID || slices.ContainsFunc(names, isTarget) {
+	names, isListed := p[client.UserID]
+	if client.PID != 0 && slices.Contains(target.VMPIDs, client.PID) || slices.ContainsFunc(names, isTarget) {
 		return true
 	}
 	for _, otherNames := range p {
@@ -67,14 +73,5 @@ func (p Policy) Allows(userID int, isVM bool, target Target) bool {
 			return false
 		}
 	}
-	return isVM && !isListed && !hasOwner
-}
-
-// getUserID returns the effective user ID of the process pid, unless that has ended or /proc hides it.
-func getUserID(pid int) (userID int, isKnown bool) {
-	info, err := os.Stat("/proc/" + strconv.Itoa(pid))
-	if err != nil {
-		return 0, false
-	}
-	return int(info.Sys().(*syscall.Stat_t).Uid), true
+	return client.IsVM && !isListed && len(target.VMPIDs) == 0
 }

@@ -12,7 +12,7 @@ import (
 
 func TestPolicyAllows(t *testing.T) {
 	const listedID, emptyListID, unlistedID = 70001, 70002, 70003
-	ownID, ownPID := os.Geteuid(), os.Getpid()
+	const clientPID = 10
 	policy := access.Policy{listedID: {"web", "data+1f2e3d4c"}, emptyListID: nil}
 	for name, c := range map[string]struct {
 		userID   int
@@ -20,18 +20,19 @@ func TestPolicyAllows(t *testing.T) {
 		target   access.Target
 		expected bool
 	}{
-		"listed volume":                  {listedID, false, access.Target{Names: []string{"web+00000001", "web"}}, true},
-		"listed volume of another VM":    {listedID, true, access.Target{Names: []string{"web"}, OwnerPID: ownPID}, true},
-		"later volume of a listed name":  {listedID, true, access.Target{Names: []string{"data+00000002"}}, false},
-		"listed user, free volume":       {listedID, true, access.Target{Names: []string{"free"}}, false},
-		"empty list, free volume":        {emptyListID, true, access.Target{Names: []string{"free"}}, false},
-		"unlisted VM, free volume":       {unlistedID, true, access.Target{Names: []string{"free"}}, true},
-		"unlisted tool, free volume":     {unlistedID, false, access.Target{Names: []string{"free"}}, false},
-		"unlisted VM, listed volume":     {unlistedID, true, access.Target{Names: []string{"web"}}, false},
-		"unlisted VM, another user's VM": {unlistedID, true, access.Target{Names: []string{"busy"}, OwnerPID: ownPID}, false},
-		"tool of the owner's user":       {ownID, false, access.Target{Names: []string{"web"}, OwnerPID: ownPID}, true},
+		"listed volume":                 {listedID, false, access.Target{Names: []string{"web+00000001", "web"}}, true},
+		"listed volume of another VM":   {listedID, true, access.Target{Names: []string{"web"}, VMPIDs: []int{11}}, true},
+		"later volume of a listed name": {listedID, true, access.Target{Names: []string{"data+00000002"}}, false},
+		"listed user, free volume":      {listedID, true, access.Target{Names: []string{"free"}}, false},
+		"empty list, free volume":       {emptyListID, true, access.Target{Names: []string{"free"}}, false},
+		"unlisted VM, free volume":      {unlistedID, true, access.Target{Names: []string{"free"}}, true},
+		"unlisted tool, free volume":    {unlistedID, false, access.Target{Names: []string{"free"}}, false},
+		"unlisted VM, listed volume":    {unlistedID, true, access.Target{Names: []string{"web"}}, false},
+		"unlisted VM, another process":  {unlistedID, true, access.Target{Names: []string{"busy"}, VMPIDs: []int{11}}, false},
+		"unlisted VM that reconnects":   {unlistedID, true, access.Target{Names: []string{"web"}, VMPIDs: []int{clientPID}}, true},
 	} {
-		require.Equal(t, c.expected, policy.Allows(c.userID, c.isVM, c.target), name)
+		client := access.Client{UserID: c.userID, PID: clientPID, IsVM: c.isVM}
+		require.Equal(t, c.expected, policy.Allows(client, c.target), name)
 	}
 }
 

@@ -157,6 +157,7 @@ func areUnopposed(grants []*grant, unopposed []block.Token) bool {
 
 func (s *Supervisor) supersedeVMs(peerVMs []string) {
 	r, hasChanged := s.registry, false
+	r.vms.peerNames = peerVMs
 	for _, name := range peerVMs {
 		runsHere := slices.ContainsFunc(r.clients, func(c *client) bool { return c.VMName == name && c.hasState(held) })
 		if !runsHere {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -62,6 +63,7 @@ func (r *Registry) PrepareTransfer(t *task.Task, process Process) error {
 	if slices.ContainsFunc(grants, func(g *grant) bool { return g.HasRunningQueue }) {
 		return ErrQueueNotStopped
 	}
+	startTime := r.options.Scheduler.Now()
 	var proposals []token.Grant
 	for _, g := range grants {
 		g.SaveID = token.SaveID{}
@@ -78,7 +80,15 @@ func (r *Registry) PrepareTransfer(t *task.Task, process Process) error {
 		grants[index].SaveID, grants[index].Size = result.SaveID, cmp.Or(grants[index].GuestSize, result.Size)
 	}
 	r.storeRecord()
+	if err == nil {
+		r.logStep(c, "offered", startTime)
+	}
 	return err
+}
+
+// logStep shows what the node adds to the pause of a migration.
+func (r *Registry) logStep(c *client, step string, startTime time.Duration) {
+	r.options.Logger.Info("a VM has "+step+" its volumes", "vm", c.VMName, "duration", r.options.Scheduler.Now()-startTime)
 }
 
 // Save returns the state for Load. It needs a successful PrepareTransfer, and no request of the VM since.
@@ -107,7 +117,7 @@ func (r *Registry) Load(t *task.Task, identity Identity, data []byte) error {
 	}
 	c.callLock.Lock(t)
 	defer c.callLock.Unlock()
-	grants := slices.Clone(c.Grants)
+	grants, startTime := slices.Clone(c.Grants), r.options.Scheduler.Now()
 	proofs, err := parseSavedState(data, grants)
 	if err == nil && len(grants) > 0 {
 		_, err = r.callPrimary(t, c, token.Load, proofs)
@@ -124,6 +134,7 @@ func (r *Registry) Load(t *task.Task, identity Identity, data []byte) error {
 		c.IsIncoming = false
 		setStates(grants, loaded)
 		r.storeRecord()
+		r.logStep(c, "loaded", startTime)
 	}
 	return err
 }
@@ -183,7 +194,7 @@ func (r *Registry) claimVolumes(t *task.Task, c *client) error {
 		for _, g := range grants {
 			proofs = append(proofs, g.Grant)
 		}
-		op := token.Claim
+		op, startTime := token.Claim, r.options.Scheduler.Now()
 		if faultpoint.IsActive("token-at-first-request") {
 			op = token.OpenVM
 		}
@@ -195,6 +206,7 @@ func (r *Registry) claimVolumes(t *task.Task, c *client) error {
 		}
 		r.holdGrants(c, grants...)
 		r.storeRecord()
+		r.logStep(c, "claimed", startTime)
 	}
 	return block.ErrFenced
 }

@@ -45,6 +45,8 @@ type vmList struct {
 	checkCount int
 	// superseded is record.SupersededVMs.
 	superseded []uint64
+	// peerNames is the latest token.Reply.PeerVMs.
+	peerNames []string
 }
 
 func newVMList(superseded []uint64) vmList {

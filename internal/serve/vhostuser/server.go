@@ -61,7 +61,7 @@ type Options struct {
 	// ReleaseGrant, if not nil, is called if the owner detaches before this connection has acquired its Grant.
 	ReleaseGrant func(client attachment.Client)
 	// CheckUser, if not nil, is called first for each new connection, and its error refuses it.
-	CheckUser func(userID int) error
+	CheckUser func(userID, pid int) error
 	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
 	CheckReady func() error
 	// Store, if not nil, keeps the connection of a hypervisor for the next Server of the volume.
@@ -172,9 +172,9 @@ func (s *Server) acceptConnections(ctx context.Context, listener *net.UnixListen
 
 // admitConnection checks the user first, so that a refused one can neither delay nor replace the volume's VM.
 func (s *Server) admitConnection(ctx context.Context, source incoming) error {
-	_, userID, err := socket.GetPeerIDs(source.socket)
+	pid, userID, err := socket.GetPeerIDs(source.socket)
 	if err == nil && s.options.CheckUser != nil {
-		err = s.options.CheckUser(userID)
+		err = s.options.CheckUser(userID, pid)
 	}
 	if err != nil {
 		return err

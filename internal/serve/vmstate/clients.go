@@ -62,3 +62,10 @@ func (s *clientSet) removeConnection(c *connection) {
 		delete(s.latestByPID, c.pid)
 	}
 }
+
+// HasClient reports that the process pid is connected. QEMU connects before it opens a disk.
+func (s *Server) HasClient(pid int) bool {
+	s.clients.mutex.Lock()
+	defer s.clients.mutex.Unlock()
+	return s.clients.latestByPID[pid] != nil
+}

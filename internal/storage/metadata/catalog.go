@@ -55,6 +55,8 @@ type Catalog struct {
 	// Volumes and Tombstones are sorted by ID, and share none.
 	Volumes    []CatalogEntry `json:"volumes"`
 	Tombstones []Tombstone    `json:"tombstones,omitempty"`
+	// StoppedVMs has the sorted names of the VMs that stay off by an operator's command.
+	StoppedVMs []string `json:"stopped_vms,omitempty"`
 	// IsMigrated means that the catalog descends from one of format 1, which deleted volumes without tombstones.
 	IsMigrated bool `json:"is_migrated,omitzero"`
 }
@@ -240,7 +242,7 @@ func (c Catalog) GetNextGeneration(term uint64) Generation {
 
 // Equal reports whether the catalogs are the same.
 func (c Catalog) Equal(other Catalog) bool {
-	return c.Generation == other.Generation && c.IsMigrated == other.IsMigrated &&
+	return c.Generation == other.Generation && c.IsMigrated == other.IsMigrated && slices.Equal(c.StoppedVMs, other.StoppedVMs) &&
 		slices.Equal(c.Volumes, other.Volumes) && slices.Equal(c.Tombstones, other.Tombstones)
 }
 

@@ -146,6 +146,11 @@ func (s *Service) StartVM(ctx context.Context, name string) (string, error) {
 	return "", s.recordCall(ctx, "StartVM "+name, nil, nil)
 }
 
+// RunVMCommand implements admin.Service.
+func (s *Service) RunVMCommand(ctx context.Context, command admin.VMCommand) (string, error) {
+	return "", s.recordCall(ctx, "RunVMCommand "+string(command.Action)+" "+command.Name, nil, nil)
+}
+
 // ExpectVMStop implements admin.Service.
 func (s *Service) ExpectVMStop(ctx context.Context) error {
 	return s.recordCall(ctx, "ExpectVMStop", nil, nil)

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+)
+
+// parallelMigrationCount overlaps the starts of the destinations, and leaves each VM a good share of the link.
+const parallelMigrationCount = 4
+
+// migrationResult has an Error if the VM has stayed.
+type migrationResult struct {
+	Name  string `json:"name"`
+	Error string `json:"error,omitzero"`
+}
+
+func newVMsMigrateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "migrate NAME...|--all", Short: "Move running VMs to the other node", Args: cobra.ArbitraryArgs}
+	selectsAll := cmd.Flags().Bool("all", false, "move every VM that runs on this node")
+	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, names []string) error {
+		if *selectsAll == (len(names) > 0) {
+			return errors.New("give either the VMs' names or --all")
+		}
+		status, err := node.readCurrentVMs(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if !status.HasPerVMHooks {
+			return admin.ErrRoleHooks
+		}
+		if *selectsAll {
+			names = listVMsWithProcess(status, status.Node)
+		}
+		results := migrateVMs(cmd, node, slices.Compact(slices.Sorted(slices.Values(names))))
+		stayedErr := reportStayedVMs(cmd, results)
+		if err = printResult(cmd, replaceNil(results), "Migrated %d of %d VMs.", len(results)-len(listStayedVMs(results)), len(results)); err != nil {
+			return err
+		}
+		return stayedErr
+	})
+}
+
+// readCurrentVMs is readStatus after both nodes have run on_check.
+func (n localNode) readCurrentVMs(ctx context.Context) (admin.Status, error) {
+	_, _ = n.RunVMCommand(ctx, admin.VMCommand{Action: admin.CheckVMs}) // A node of an earlier release lacks the method.
+	return n.readStatus(ctx)
+}
+
+func listVMsWithProcess(status admin.Status, node block.NodeID) (names []string) {
+	for _, vm := range status.VMs {
+		if vm.State.HasProcess() && *vm.Node == node {
+			names = append(names, vm.Name)
+		}
+	}
+	return names
+}
+
+// migrateVMs prints a line of progress at the start and the end of each migration.
+func migrateVMs(cmd *cobra.Command, node localNode, names []string) []migrationResult {
+	var group errgroup.Group
+	group.SetLimit(parallelMigrationCount)
+	var mutex sync.Mutex
+	results, doneCount := make([]migrationResult, len(names)), 0
+	printProgress := func(addedCount int, name, text string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		doneCount += addedCount
+		cmd.PrintErrf("[%d/%d] %s: %s\n", doneCount, len(names), name, text)
+	}
+	for index, name := range names {
+		group.Go(func() error {
+			startTime, err := time.Now(), cmd.Context().Err()
+			if err == nil {
+				printProgress(0, name, "migrating")
+				_, err = node.RunVMCommand(cmd.Context(), admin.VMCommand{Action: admin.MigrateVM, Name: name})
+			}
+			if results[index].Name = name; err != nil {
+				results[index].Error = err.Error()
+				printProgress(1, name, "failed")
+			} else {
+				printProgress(1, name, fmt.Sprintf("moved in %.1f s", time.Since(startTime).Seconds()))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // results has the errors.
+	return results
+}
+
+func listStayedVMs(results []migrationResult) []migrationResult {
+	return slices.DeleteFunc(slices.Clone(results), func(result migrationResult) bool { return result.Error == "" })
+}
+
+// reportStayedVMs returns the command's exit code as an error.
+func reportStayedVMs(cmd *cobra.Command, results []migrationResult) (err error) {
+	for _, result := range listStayedVMs(results) {
+		cmd.PrintErrf("VM %s has not moved: %s\n", result.Name, result.Error)
+		err = exitCodeError(exitFinding)
+	}
+	return err
+}
+
+// evacuatePrimary precedes a switchover, after which the primary's server may be shut down.
+func evacuatePrimary(cmd *cobra.Command, node localNode, status admin.Status, mode admin.SwitchoverMode) (_ []migrationResult, err error) {
+	// The switchover itself names the reason for which it refuses a pair.
+	if !status.HasPerVMHooks || mode == admin.RoleOnly || status.State != admin.InSync || !status.WitnessReachable {
+		return nil, nil
+	}
+	if status, err = node.readCurrentVMs(cmd.Context()); err != nil {
+		return nil, err
+	}
+	primary := status.Node
+	if status.Role != admin.Primary {
+		primary = primary.Peer()
+	}
+	if err := keepVMsOff(cmd, node, status, primary); err != nil || mode == admin.RestartVMs {
+		return nil, err
+	}
+	return migrateVMs(cmd, node, listVMsWithProcess(status, primary)), nil
+}
+
+// keepVMsOff stores the VMs that were powered off or saved on node. The pair would forget that at its shutdown.
+func keepVMsOff(cmd *cobra.Command, local localNode, status admin.Status, node block.NodeID) error {
+	for _, vm := range status.VMs {
+		if vm.State != admin.VMOff && vm.State != admin.VMSaved || *vm.Node != node {
+			continue
+		}
+		if _, err := local.RunVMCommand(cmd.Context(), admin.VMCommand{Action: admin.StopVM, Name: vm.Name}); err != nil {
+			return fmt.Errorf("keep VM %s off: %w", vm.Name, err)
+		}
+		cmd.PrintErrf("VM %s is %s, and stays off until `twindisk vms start`.\n", vm.Name, vm.State)
+	}
+	return nil
+}

@@ -1,0 +1,292 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/hooks"
+	"twindisk/internal/serve/holder"
+)
+
+// A node gives its peer these actions as parts of an operator's command.
+const (
+	// shutDownVM is admin.StopVM without the catalog.
+	shutDownVM admin.VMAction = "shut-down"
+	// receiveVM prepares a migration's destination, and returns its ticket. discardVM kills that if it has no state.
+	receiveVM admin.VMAction = "receive"
+	discardVM admin.VMAction = "discard"
+	// cancelVM ends the VM's operation.
+	cancelVM admin.VMAction = "cancel"
+	// checkVM is admin.CheckVMs for one node.
+	checkVM admin.VMAction = "check"
+)
+
+type vmOperation struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+// beginOperation waits until no other operation runs for the VM called name, or ctx ends.
+func (m *vmManager) beginOperation(ctx context.Context, name string) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	for own := (&vmOperation{cancel, make(chan struct{})}); ; {
+		m.mutex.Lock()
+		other := m.operations[name]
+		if other == nil {
+			m.operations[name] = own
+		}
+		m.mutex.Unlock()
+		if other == nil {
+			return ctx, func() {
+				cancel()
+				m.mutex.Lock()
+				defer m.mutex.Unlock()
+				delete(m.operations, name)
+				close(own.done)
+			}
+		}
+		select {
+		case <-other.done:
+		case <-ctx.Done():
+			return ctx, cancel
+		}
+	}
+}
+
+// cancelOperations ends the operations for names, or without any for all VMs, and waits for them.
+func (m *vmManager) cancelOperations(names ...string) {
+	m.mutex.Lock()
+	operations := maps.Clone(m.operations)
+	m.mutex.Unlock()
+	maps.DeleteFunc(operations, func(name string, _ *vmOperation) bool { return len(names) > 0 && !slices.Contains(names, name) })
+	for _, operation := range operations {
+		operation.cancel()
+	}
+	for _, operation := range operations {
+		<-operation.done
+	}
+}
+
+// refreshVMs returns once this node's status shows the VMs as they are now.
+func (m *vmManager) refreshVMs(ctx context.Context) {
+	if len(m.config.OnCheck) > 0 {
+		m.hooks.RequestChecks()
+		m.hooks.WaitForCheck(ctx)
+	}
+}
+
+// bootVM is part of an operation.
+func (m *vmManager) bootVM(ctx context.Context, name string) (string, error) {
+	output, err := m.hooks.StartVM(ctx, name, m.getTerm())
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.startFailures, name)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, hooks.ErrStopping) {
+		m.startFailures[name] = err.Error()
+	}
+	return output, err
+}
+
+// callPeer passes a cancellation of ctx on to the peer.
+func (m *vmManager) callPeer(ctx context.Context, action admin.VMAction, name string) (string, error) {
+	if action != cancelVM {
+		defer context.AfterFunc(ctx, func() { _, _ = m.callPeer(m.ctx, cancelVM, name) })()
+	}
+	return runForResult(m.ctx, m.tokens.pair, func(t *task.Task) (string, error) {
+		return m.tokens.pair.RunVMCommandOnPeer(t, admin.VMCommand{Action: action, Name: name})
+	})
+}
+
+// findVM returns the current state of the VM called name on both nodes.
+func (s *service) findVM(ctx context.Context, name string) (status admin.Status, vm admin.VMStatus, err error) {
+	var checks sync.WaitGroup
+	checks.Go(func() { s.vms.refreshVMs(ctx) })
+	_, _ = s.vms.callPeer(s.vms.ctx, checkVM, name) // Without the peer, its heartbeats tell which VMs it runs.
+	checks.Wait()
+	status, err = s.collectStatus(ctx)
+	return status, status.FindVM(name), err
+}
+
+func (s *service) setVMStopped(ctx context.Context, name string, isStopped bool) error {
+	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error {
+		return s.pair.SetVMStopped(t, name, isStopped, operation)
+	})
+}
+
+func (s *service) StartVM(ctx context.Context, name string) (string, error) {
+	m := s.vms
+	defer m.refreshVMs(ctx)
+	getServingTerm := func() (uint64, error) {
+		status, err := s.getPairStatus(ctx)
+		if err == nil && (!status.Serving || status.Role != admin.Primary) {
+			err = fmt.Errorf("node %s does not serve the volumes: start the VM on the primary", status.Node)
+		}
+		return status.Term, err
+	}
+	if !m.hasPerVMHooks(ctx) {
+		return m.hooks.StartVMInRole(ctx, name, getServingTerm)
+	}
+	if _, err := getServingTerm(); err != nil {
+		return "", err
+	}
+	operationContext, end := m.beginOperation(ctx, name)
+	defer end()
+	_, vm, err := s.findVM(operationContext, name)
+	if err == nil {
+		err = s.setVMStopped(operationContext, name, false)
+	}
+	m.mutex.Lock()
+	delete(m.heldOff, name)
+	m.mutex.Unlock()
+	if err != nil || vm.State.HasProcess() {
+		return "", err
+	}
+	return m.bootVM(operationContext, name)
+}
+
+// hasPerVMHooks waits for the first check of the boot.
+func (m *vmManager) hasPerVMHooks(ctx context.Context) bool {
+	m.mutex.Lock()
+	isKnown := m.kinds.Own != ""
+	m.mutex.Unlock()
+	if !isKnown {
+		m.refreshVMs(ctx)
+	}
+	return m.isPerVM.Load()
+}
+
+func (s *service) ExpectVMStop(ctx context.Context) error {
+	m := s.vms
+	m.history.RecordStop() // This ends the restarts after a failed switchover, which would run on_promote again.
+	m.cancelOperations()
+	if err := m.hooks.CancelPromotion(ctx); err != nil {
+		return err
+	}
+	status, err := s.collectStatus(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, vm := range status.VMs {
+		if vm.State == admin.VMDown {
+			m.heldOff[vm.Name] = true
+		}
+	}
+	m.hooks.RequestChecks()
+	return err
+}
+
+// RunVMCommand also executes the peer's commands.
+func (s *service) RunVMCommand(ctx context.Context, command admin.VMCommand) (string, error) {
+	m, name := s.vms, command.Name
+	switch {
+	case command.Action == admin.CheckVMs:
+		_, _, err := s.findVM(ctx, name)
+		return "", err
+	case command.Action == checkVM:
+		m.refreshVMs(ctx)
+		return "", nil
+	case !m.hasPerVMHooks(ctx):
+		return "", admin.ErrRoleHooks
+	}
+	switch command.Action {
+	case admin.StopVM:
+		return s.stopVM(ctx, name)
+	case admin.MigrateVM:
+		defer m.refreshVMs(ctx)
+		return "", s.migrateVM(ctx, name)
+	case shutDownVM:
+		defer m.refreshVMs(ctx)
+		m.cancelOperations(name)
+		ctx, end := m.beginOperation(ctx, name)
+		defer end()
+		return m.hooks.ShutDownVM(ctx, name, m.getTerm())
+	case receiveVM:
+		ctx, end := m.beginOperation(ctx, name)
+		defer end()
+		return m.hooks.ReceiveVM(ctx, name)
+	case discardVM:
+		defer m.refreshVMs(ctx)
+		return "", m.discardDestination(name)
+	case cancelVM:
+		m.cancelOperations(name)
+		return "", nil
+	default:
+		return "", fmt.Errorf("unknown action %.40q", command.Action)
+	}
+}
+
+func newUnknownVMError(name string) error {
+	return fmt.Errorf("no VM is called %.80q: see `twindisk vms list`", name)
+}
+
+func (s *service) stopVM(ctx context.Context, name string) (string, error) {
+	m := s.vms
+	if m.getRole().set.IsSecondary {
+		return m.callPeer(ctx, admin.StopVM, name)
+	}
+	status, vm, err := s.findVM(ctx, name)
+	if err == nil && vm.Name == "" {
+		err = newUnknownVMError(name)
+	}
+	if err == nil {
+		err = s.setVMStopped(ctx, name, true)
+	}
+	if err != nil {
+		return "", err
+	}
+	// A migration may be under way, so both nodes stop it.
+	output, err := s.RunVMCommand(ctx, admin.VMCommand{Action: shutDownVM, Name: name})
+	if err == nil && (status.PeerConnected || vm.State.HasProcess() && *vm.Node != status.Node) {
+		var peerOutput string
+		peerOutput, err = m.callPeer(ctx, shutDownVM, name)
+		output += peerOutput
+	}
+	return output, err
+}
+
+func (s *service) migrateVM(ctx context.Context, name string) error {
+	m := s.vms
+	status, vm, err := s.findVM(ctx, name)
+	switch {
+	case err != nil:
+		return err
+	case vm.Name == "":
+		return newUnknownVMError(name)
+	case vm.State != admin.VMRunning && vm.State != admin.VMPaused:
+		return fmt.Errorf("its state is %s, expected running or paused", vm.State)
+	case *vm.Node != status.Node:
+		_, err = m.callPeer(ctx, admin.MigrateVM, name)
+		return err
+	case !slices.Contains(m.hooks.DescribeHost().Features, admin.MigrateFeature):
+		return errors.New("on_check does not print `features migrate`")
+	}
+	ctx, end := m.beginOperation(ctx, name)
+	defer end()
+	ticket, err := m.callPeer(ctx, receiveVM, name)
+	if err != nil {
+		err = fmt.Errorf("prepare node %s: %w", status.Node.Peer(), err)
+	} else {
+		err = m.hooks.MigrateVM(ctx, name, ticket)
+	}
+	action := checkVM
+	if err != nil {
+		action = discardVM
+	}
+	_, _ = m.callPeer(m.ctx, action, name) // If that fails, the peer finds a stray destination by itself.
+	return err
+}
+
+// discardDestination spares a process that has the VM's state, since its source may have ended.
+func (m *vmManager) discardDestination(name string) error {
+	var standing holder.Standing
+	m.tokens.call(func(*task.Task) { standing = m.tokens.registry.GetStanding(name) })
+	if standing != holder.AwaitsState {
+		return nil
+	}
+	return m.hooks.KillVM(name, 0, m.getTerm())
+}

@@ -1,0 +1,225 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
+	"twindisk/internal/daemon/hooks"
+	"twindisk/internal/serve/holder"
+	"twindisk/internal/serve/vmhistory"
+)
+
+// vmManager connects the hooks to the node:
+//
+//	vm_manager.go   which kind of hooks the pair has, and the state of each VM
+//	role_hooks.go   what a role change does to the VMs
+//	holder_host.go  starts, kills and suspends VMs for the holder.Supervisor
+//	vm_commands.go  `twindisk vms`
+type vmManager struct {
+	config  *config.Node
+	logger  *slog.Logger
+	hooks   *hooks.Runner
+	history *vmhistory.History
+	tokens  *tokens
+	// ctx ends when the daemon closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isPerVM is the result of kinds, for any goroutine.
+	isPerVM atomic.Bool
+
+	mutex sync.Mutex
+	kinds hookKinds
+	role  roleState
+	// operations holds the running start, shutdown or migration of each VM.
+	operations map[string]*vmOperation
+	// startFailures holds the error of each VM's latest start.
+	startFailures map[string]string
+	// heldOff holds the VMs that `vms stop` has found without a process. They stay off until they have one.
+	heldOff map[string]bool
+	// unlistedNames has the running VMs with a volume that the latest check has not listed.
+	unlistedNames []string
+}
+
+// hookKind says how a node's hooks manage the VMs. The zero value is unknown.
+type hookKind string
+
+const (
+	roleHooks  hookKind = "role"
+	perVMHooks hookKind = "per-vm"
+)
+
+// hookKinds outlives the daemon, whose successor must know it before its first check.
+type hookKinds struct {
+	Own  hookKind `json:"own"`
+	Peer hookKind `json:"peer"`
+}
+
+func newVMManager(settings *config.Node, tokens *tokens, logger *slog.Logger) *vmManager {
+	m := &vmManager{
+		config: settings, logger: logger, hooks: hooks.NewRunner(settings, logger), tokens: tokens,
+		history:    vmhistory.Open(settings.VolatileDirectory(), logger),
+		operations: map[string]*vmOperation{}, startFailures: map[string]string{}, heldOff: map[string]bool{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.history.Store()
+	m.hooks.GetRetryOffState = m.selectOffStateWithoutCrashes
+	if content, err := os.ReadFile(m.getKindsPath()); err == nil {
+		_ = json.Unmarshal(content, &m.kinds) // The first check replaces what is invalid.
+	}
+	if len(settings.OnCheck) == 0 || len(settings.OnPromote) == 0 || len(settings.OnDemote) == 0 {
+		m.kinds.Own = roleHooks
+	}
+	m.isPerVM.Store(m.kinds.isPerVM())
+	return m
+}
+
+// isPerVM assumes that a peer which has not been seen since the boot has the same hooks.
+func (k hookKinds) isPerVM() bool { return k.Own == perVMHooks && k.Peer != roleHooks }
+
+// getHookKind returns the zero value if host has no result of on_check that tells.
+func getHookKind(host *admin.Host) hookKind {
+	if host == nil {
+		return ""
+	}
+	lacks := func(key string) bool { return !slices.Contains(host.Hooks, key) }
+	switch {
+	case slices.ContainsFunc([]string{"on_check", "on_promote", "on_demote"}, lacks):
+		return roleHooks
+	case slices.Contains(host.Features, admin.PerVMFeature):
+		return perVMHooks
+	case host.HasVMList:
+		return roleHooks
+	}
+	return ""
+}
+
+func (m *vmManager) getKindsPath() string {
+	return filepath.Join(m.config.VolatileDirectory(), "hook-kinds.json")
+}
+
+// start follows the creation of the pair. onKindChange follows each change of doVMsFollowRole.
+func (m *vmManager) start(onKindChange func()) {
+	strayTimes := map[string]time.Time{}
+	m.hooks.StartChecks(m.selectCheckOffState, func(check hooks.Check) {
+		own := m.hooks.DescribeHost()
+		own.Features, own.HasVMList, own.VMs = check.Features, check.Err == nil, check.VMs
+		var peer *admin.Host
+		var strayNames []string
+		m.tokens.call(func(*task.Task) {
+			peer = m.tokens.pair.GetPeerHost()
+			strayNames = m.listStrayVMs(own.VMs, peer)
+		})
+		wasPerVM := m.isPerVM.Load()
+		if m.recordCheck(&own, peer); m.isPerVM.Load() != wasPerVM {
+			go onKindChange()
+		}
+		strayTimes = m.killStrayVMs(strayNames, strayTimes)
+	})
+}
+
+func (m *vmManager) close() {
+	m.cancel()
+	m.hooks.Close()
+}
+
+func (m *vmManager) recordCheck(own, peer *admin.Host) {
+	var unlistedNames []string
+	for _, vm := range m.history.ListVMs() {
+		if name := cmp.Or(vm.Name, fmt.Sprint("of process ", vm.PID)); vm.IsHypervisor && vm.IsWriter && own.FindVM(name).Name == "" {
+			unlistedNames = append(unlistedNames, name)
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.unlistedNames = unlistedNames
+	maps.DeleteFunc(m.heldOff, func(name string, _ bool) bool { return peer.FindVM(name).State.HasProcess() })
+	kinds := hookKinds{Own: cmp.Or(getHookKind(own), m.kinds.Own, roleHooks), Peer: cmp.Or(getHookKind(peer), m.kinds.Peer)}
+	if kinds == m.kinds {
+		return
+	}
+	m.kinds = kinds
+	m.isPerVM.Store(kinds.isPerVM())
+	content, _ := json.Marshal(kinds) // It has only strings.
+	if err := renameio.WriteFile(m.getKindsPath(), content, 0o600, renameio.WithTempDir(m.config.VolatileDirectory())); err != nil {
+		m.logger.Warn("cannot store the hooks' features", "error", err)
+	}
+	m.runRoleHookLocked()
+}
+
+// listStrayVMs returns the VMs whose process on this node has no purpose, and loses no token that would end it:
+// a migration's destination without a source, a source whose destination runs, and a second instance that only reads.
+// It runs on the control loop.
+func (m *vmManager) listStrayVMs(vms []admin.VM, peer *admin.Host) (names []string) {
+	for _, vm := range vms {
+		peerState := peer.FindVM(vm.Name).State
+		var isStray bool
+		switch m.tokens.registry.GetStanding(vm.Name) {
+		case holder.AwaitsState:
+			isStray = vm.State == admin.VMMigrating && !peerState.HasProcess()
+		case holder.MustClaim:
+			isStray = vm.State.HasProcess() && peerState == admin.VMRunning
+		case holder.NoToken:
+			isStray = vm.State == admin.VMRunning && peerState == admin.VMRunning && peer.IsPromoted
+		case holder.HasToken:
+		}
+		if isStray && m.isPerVM.Load() {
+			names = append(names, vm.Name)
+		}
+	}
+	return names
+}
+
+// killStrayVMs takes and returns the time since which each VM has been stray. The peer's state is older than this node's.
+func (m *vmManager) killStrayVMs(names []string, strayTimes map[string]time.Time) map[string]time.Time {
+	const strayTimeout = 8 * time.Second
+	next := map[string]time.Time{}
+	for _, name := range names {
+		if next[name] = cmp.Or(strayTimes[name], time.Now()); time.Since(next[name]) > strayTimeout {
+			m.logger.Warn("killing a process that a migration or a takeover has left", "vm", name)
+			_ = m.hooks.KillVM(name, 0, m.getTerm()) // The status shows a failure, and the next check tries again.
+		}
+	}
+	return next
+}
+
+// describeHost runs on the control loop.
+func (m *vmManager) describeHost() admin.Host {
+	host := m.hooks.DescribeHost()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	host.IsPromoted = m.role.set.PromotionTerm != 0
+	isPerVM := m.isPerVM.Load()
+	for index, vm := range host.VMs {
+		switch {
+		case vm.State.HasProcess():
+		case isPerVM && m.heldOff[vm.Name]:
+			vm.State = admin.VMOff
+		case isPerVM && m.tokens.registry.IsSuperseded(vm.Name), !isPerVM && !host.IsPromoted:
+			vm.State = admin.VMDown
+		}
+		vm.StartFailure = m.startFailures[vm.Name]
+		host.VMs[index] = vm
+	}
+	if isPerVM {
+		host.PeerVMs = m.tokens.registry.ListPeerVMs()
+		for _, name := range m.unlistedNames {
+			host.VMs = append(host.VMs, admin.VM{Name: name, State: admin.VMRunning})
+		}
+	}
+	return host
+}

@@ -1,0 +1,41 @@
+package holder
+
+// Standing is what the processes of one VM on this node have of its volumes.
+type Standing uint8
+
+// The values of Standing.
+const (
+	// NoToken also describes a VM that only reads, or has no volume.
+	NoToken Standing = iota
+	// AwaitsState is a migration's destination or a restore, before its Load.
+	AwaitsState
+	// MustClaim has been saved or loaded, and has not run since.
+	MustClaim
+	HasToken
+)
+
+// GetStanding returns the highest Standing among the processes of the VM called name.
+func (r *Registry) GetStanding(name string) (standing Standing) {
+	for _, c := range r.clients {
+		switch {
+		case c.VMName != name:
+		case c.hasState(held):
+			return HasToken
+		case c.hasState(saved) || c.hasState(loaded):
+			standing = MustClaim
+		case c.IsIncoming:
+			standing = max(standing, AwaitsState)
+		}
+	}
+	return standing
+}
+
+// IsKnown reports that process has been admitted, by this daemon or an earlier one.
+func (r *Registry) IsKnown(process Process) bool { return r.findClient(process) != nil }
+
+// IsSuperseded reports that the VM called name has last run on the other node, or that this one has fenced it.
+// The reason for which it has ended here then keeps it off no longer.
+func (r *Registry) IsSuperseded(name string) bool { return r.vms.isSuperseded(name) }
+
+// ListPeerVMs returns the VMs that had tokens on the other node at the primary's latest answer.
+func (r *Registry) ListPeerVMs() []string { return r.vms.peerNames }

@@ -1,0 +1,76 @@
+package servers_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/block"
+	"twindisk/test/pairtest"
+	"twindisk/test/servers"
+)
+
+const nodeA, nodeB = pairtest.A, pairtest.B
+
+// isLong selects the sizes of bench/migration.sh.
+var isLong = os.Getenv("TWINDISK_LONG_TESTS") != ""
+
+func TestMain(m *testing.M) { pairtest.RunTests(m) }
+
+func runForEachHook(t *testing.T, test func(t *testing.T, hook servers.Hook)) {
+	t.Parallel()
+	for _, hook := range []servers.Hook{servers.Libvirt, servers.QEMU} {
+		t.Run(string(hook), func(t *testing.T) {
+			t.Parallel()
+			test(t, hook)
+		})
+	}
+}
+
+// checkedFilesScript has two processes that each write and sync a file, and then read it and an earlier one again.
+const checkedFilesScript = `
+	echo booted
+	mke2fs /dev/vda >/dev/null
+	mount -t ext4 -o errors=remount-ro /dev/vda /mnt
+	check() {
+		for index in $(seq 0 100000); do
+			name=$1-$((index % 16))
+			head -c 64k /dev/urandom >/tmp/$name
+			dd if=/tmp/$name of=/mnt/$name bs=64k conv=fsync status=none
+			for name in $name $1-$((RANDOM % (index < 16 ? index + 1 : 16))); do
+				dd if=/mnt/$name bs=64k iflag=direct status=none | cmp - /tmp/$name
+			done
+			echo checked
+		done
+	}
+	check 0 &
+	check 1`
+
+// waitForChecks waits until the guest called name, which runs checkedFilesScript, makes progress on node.
+// It requires that the guest has booted bootCount times, and has seen no error.
+func waitForChecks(t *testing.T, p *servers.Pair, node block.NodeID, name string, bootCount int) {
+	t.Helper()
+	expectedCount := strings.Count(p.ReadConsole(node, name), "checked") + 6
+	p.WaitUntil("the guest "+name+" checks its files on node "+node.String(), func() bool {
+		consoles := p.ReadConsole(nodeA, name) + p.ReadConsole(nodeB, name)
+		require.NotRegexp(t, "(?i)error|differ|cmp:|dd:|exit status|panic|not a head", consoles)
+		require.LessOrEqual(t, strings.Count(consoles, "booted"), bootCount)
+		return strings.Count(p.ReadConsole(node, name), "checked") >= expectedCount
+	})
+}
+
+// waitUntilHealthy waits until neither node has a problem.
+func waitUntilHealthy(p *servers.Pair) {
+	p.WaitUntil("the pair is healthy", func() bool {
+		_, isInSync := p.IsInSync()
+		return isInSync && len(p.GetStatus(nodeA).Problems)+len(p.GetStatus(nodeB).Problems) == 0
+	})
+}
+
+func waitForProblem(p *servers.Pair, node block.NodeID, phrase string) {
+	p.WaitUntil("a problem has the phrase "+phrase, func() bool {
+		return strings.Contains(strings.Join(p.GetStatus(node).Problems, "\n"), phrase)
+	})
+}

@@ -1,0 +1,181 @@
+package servers_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
+	"twindisk/test/pairtest"
+	"twindisk/test/servers"
+)
+
+func TestGuestsMigrateBackAndForthBesideLoad(t *testing.T) {
+	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
+		loadVolumeCount, migrationCount, loadFlags := 2, 2, []string{"--rate", "200", "--touched", "8MiB"}
+		if isLong {
+			loadVolumeCount, migrationCount, loadFlags = 40, 40, []string{"--touched", "1GiB", "--threads", "2"}
+		}
+		p := servers.Start(t, hook, loadVolumeCount+2)
+		vms := []servers.VM{withScript(vhostVM, checkedFilesScript), withScript(nbdVM, checkedFilesScript)}
+		for index := range vms {
+			vms[index].Volume = fmt.Sprintf("vm%02d", loadVolumeCount+index)
+		}
+		p.StartVMs(vms...)
+		load := p.StartGuests(nodeA, loadVolumeCount, loadFlags...)
+		for index := range migrationCount {
+			source := block.NodeID(index % 2)
+			for _, vm := range vms {
+				waitForChecks(t, p, source, vm.Name, 1)
+			}
+			if hook == servers.Libvirt && (index+index/2)%2 == 0 {
+				for _, vm := range vms {
+					p.Servers[source].Run("virsh", "migrate", "--live", vm.Name, p.Servers[source.Peer()].GetLibvirtURI(),
+						"--p2p", "--tunnelled", "--auto-converge")
+				}
+			} else {
+				require.Equal(t, "Migrated 2 of 2 VMs.\n", string(p.RunCommand(nodeA, 0, "vms", "migrate", "vhost", "nbd")))
+			}
+			require.Empty(t, p.GetVMPID(source, "vhost")+p.GetVMPID(source, "nbd"))
+		}
+		for _, vm := range vms {
+			waitForChecks(t, p, nodeA, vm.Name, 1)
+		}
+		result := load.Finish()
+		t.Logf("the other guests made %d writes", result.Write.Count)
+		logAddedPauses(t, p)
+		p.RunCommand(nodeA, 0, "vms", "stop", "vhost")
+		p.RunCommand(nodeA, 0, "vms", "stop", "nbd")
+		p.RequireIdentical(vms[0].Volume, vms[1].Volume)
+	})
+}
+
+// logAddedPauses adds up what both nodes have logged about each migration of each VM.
+func logAddedPauses(t *testing.T, p *servers.Pair) {
+	logs := pairtest.ReadText(p.GetPath(nodeA, "node.log")) + pairtest.ReadText(p.GetPath(nodeB, "node.log"))
+	lines := slices.Sorted(strings.Lines(logs)) // By time.
+	for _, name := range []string{"vhost", "nbd"} {
+		pattern := regexp.MustCompile(`msg="a VM has (offered|loaded|claimed) its volumes".* vm=` + name + ` duration=(\S+)`)
+		var pauses []time.Duration
+		for _, line := range lines {
+			if match := pattern.FindStringSubmatch(line); match != nil {
+				duration, err := time.ParseDuration(match[2])
+				require.NoError(t, err)
+				if match[1] == "offered" {
+					pauses = append(pauses, 0)
+				}
+				pauses[len(pauses)-1] += duration
+			}
+		}
+		slices.Sort(pauses)
+		t.Logf("%s: %d migrations; the nodes added %v at the median, %v at the 90th percentile and %v at most",
+			name, len(pauses), pauses[len(pauses)/2], pauses[len(pauses)*9/10], pauses[len(pauses)-1])
+	}
+}
+
+// This follows the runbook for host maintenance.
+func TestServersAreRebootedInTurnAndEachVMKeepsItsState(t *testing.T) {
+	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
+		p := servers.Start(t, hook, 4)
+		p.StartVMs(withScript(vhostVM, checkedFilesScript), withScript(nbdVM, checkedFilesScript),
+			servers.VM{Name: "paused", Volume: "vm02", Script: checkedFilesScript}, servers.VM{Name: "off", Volume: "vm03"})
+		waitForChecks(t, p, nodeA, "paused", 1)
+		setPaused := func(node block.NodeID, isPaused bool) {
+			if hook == servers.Libvirt {
+				p.Servers[node].Run("virsh", map[bool]string{true: "suspend", false: "resume"}[isPaused], "paused")
+			} else {
+				p.RunMonitorCommand(node, "paused", map[bool]string{true: "stop", false: "cont"}[isPaused])
+			}
+		}
+		setPaused(nodeA, true)
+		p.Servers[nodeA].SendSignal(syscall.SIGTERM, p.GetPIDFileName("off"))
+		for _, node := range pairtest.Nodes {
+			waitUntilHealthy(p)
+			p.Servers[node].RunTwindisk("switchover")
+			require.Equal(t, admin.Secondary, p.GetStatus(node).Role)
+			p.Servers[node].RunTwindisk("vms", "stop")
+			p.Servers[node].SendSignal(syscall.SIGTERM, "twindisk/node.pid")
+			p.Servers[node].PowerOff()
+			p.AwaitDegraded(node.Peer())
+			waitForChecks(t, p, node.Peer(), "vhost", 1)
+			waitForChecks(t, p, node.Peer(), "nbd", 1)
+			p.Boot(node)
+		}
+		waitUntilHealthy(p)
+		p.WaitForVM("off", admin.VMStopped, nodeA)
+		require.NotContains(t, p.ReadConsole(nodeB, "paused"), "checked")
+		setPaused(nodeA, false)
+		waitForChecks(t, p, nodeA, "paused", 1)
+	})
+}
+
+func TestLostServerRestartsOnlyItsOwnVMs(t *testing.T) {
+	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
+		p := servers.Start(t, hook, 2)
+		p.StartVMs(withScript(vhostVM, checkedFilesScript), nbdVM)
+		waitForChecks(t, p, nodeA, "vhost", 1)
+		p.RunCommand(nodeA, 0, "vms", "migrate", "vhost")
+		p.Servers[nodeA].PowerOff() // The primary.
+		p.WaitForVM("nbd", admin.VMRunning, nodeB)
+		waitForChecks(t, p, nodeB, "vhost", 1)
+
+		p.Boot(nodeA)
+		waitUntilHealthy(p)
+		p.RunCommand(nodeA, 0, "vms", "migrate", "nbd")
+		p.Servers[nodeA].PowerOff() // The secondary.
+		p.WaitForVM("nbd", admin.VMRunning, nodeB)
+		waitForChecks(t, p, nodeB, "vhost", 1)
+	})
+}
+
+func TestSwitchoverNamesTheVMThatStays(t *testing.T) {
+	t.Parallel()
+	p := servers.Start(t, servers.QEMU, 2)
+	p.StartVMs(withScript(vhostVM, checkedFilesScript), nbdVM)
+	waitForChecks(t, p, nodeA, "vhost", 1)
+	path := filepath.Join(p.DefinitionDirectory, "vhost.args") // The destination cannot load the VM's state.
+	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(pairtest.ReadText(path), "chardev=disk", "chardev=disk,addr=9")), 0o644))
+	switchover := p.StartCommand(nodeB, "switchover")
+	require.Equal(t, 1, switchover.AwaitExitCode(), "%s", &switchover.ErrorOutput)
+	require.Contains(t, switchover.ErrorOutput.String(), "VM vhost has not moved: ")
+	require.Contains(t, switchover.ErrorOutput.String(), "nbd: moved")
+	require.Equal(t, nodeB, p.AwaitInSync())
+	waitForChecks(t, p, nodeA, "vhost", 1)
+	require.Empty(t, p.GetVMPID(nodeB, "vhost"))
+	p.WaitForVM("nbd", admin.VMRunning, nodeB)
+}
+
+// The domain runs as libvirt's default user and lacks the dbus-vmstate object, like one that release 0.4.0 has started.
+func TestDomainWithoutDefinitionIsAProblemAndMigrates(t *testing.T) {
+	t.Parallel()
+	p := servers.Start(t, servers.Libvirt, 1)
+	vm, path := withScript(vhostVM, checkedFilesScript), filepath.Join(p.Directory, "created.xml")
+	require.NoError(t, os.WriteFile(path, []byte(p.FormatDomain(vm)), 0o644))
+	for _, server := range p.Servers {
+		server.Run("usermod", "--append", "--groups", "twindisk-vm", "libvirt-qemu")
+	}
+	p.Servers[nodeA].Run("virsh", "create", path)
+	waitForProblem(p, nodeB, "VM vhost has a volume but no definition")
+	p.RequireRefusal(nodeA, "nothing would start VM vhost again", "switchover", "--restart-vms")
+	waitForChecks(t, p, nodeA, "vhost", 1)
+	output, err := p.Servers[nodeA].Try("virsh", "migrate", "--live", "vhost", p.Servers[nodeB].GetLibvirtURI(), "--p2p", "--tunnelled")
+	require.Error(t, err, "without the object, the VM would arrive without its disk: %s", output)
+	waitForChecks(t, p, nodeA, "vhost", 1)
+
+	p.RunCommand(nodeA, 0, "switchover")
+	waitForChecks(t, p, nodeB, "vhost", 1)
+	p.Define(vm)
+	p.RunCommand(nodeB, 0, "vms", "migrate", "--all")
+	waitForChecks(t, p, nodeA, "vhost", 1)
+	require.Regexp(t, `\nUid:\s\d{10}\s`, p.Servers[nodeA].ReadProcessFile(p.GetVMPID(nodeA, "vhost"), "status"))
+	waitUntilHealthy(p)
+}
