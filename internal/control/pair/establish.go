@@ -71,11 +71,11 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	if err != nil {
 		return err
 	}
-	reply, err := prepareProcedure.Call(t, s.Connection, own.list())
+	reply, err := prepareProcedure.Call(t, s.Connection, own)
 	if err != nil {
 		return err
 	}
-	joins, err := p.joinPeer(t, s, volumes, own, reply.index())
+	joins, err := p.joinPeer(t, s, volumes, own, reply)
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summari
 	// After a forced promotion of its peer, a node that rejoins is outdated too.
 	isRolledBack := p.machine.GetState().Defect == membership.Outdated && !faultpoint.IsActive("rolled-back-disk-keeps-volumes")
 	own := summaries{}
-	results := map[*volume]*replica.Summary{}
+	results := map[*volume]*replica.Summary{} // A volume's loop must not read v.entry.
 	for _, v := range volumes {
 		results[v] = &replica.Summary{}
 		own[v.entry.ID] = results[v]
@@ -181,7 +181,8 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, own, other 
 	}
 	err := p.runInSession(t, s, volumes, func(t *task.Task, v *volume) error { return v.JoinPeer(t, joins[v]) })
 	p.applyConditions()
-	if p.step(); err != nil || s.Err() != nil {
+	p.step()
+	if err != nil || s.Err() != nil {
 		return nil, errors.Join(err, s.Err())
 	}
 	for _, v := range volumes {

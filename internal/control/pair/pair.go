@@ -126,12 +126,7 @@ type Pair struct {
 	logger  *slog.Logger
 	shared  *replication.Shared
 	machine *membership.Machine
-	// The regions hold the machine's volatile state. They stay mapped until the process exits.
-	volatileRegion membership.VolatileRegion
-	peerRegion     membership.PeerRegion
-	revisionRegion []byte
-	takeoverRegion []byte
-	minRateRegion  []byte
+	regions regions
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
@@ -142,14 +137,8 @@ type Pair struct {
 	// exclusionCount counts the exclusions that have started to sync the volumes.
 	exclusionCount int
 
-	metadataErrors  *metadata.ErrorCounter
-	superblockStore *metadata.SuperblockStore
-	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
-	stored    metadata.Superblock
-	storeErr  error
-	isStoring bool
-	// isClosed means that Stop permits no more writes of the superblock.
-	isClosed  bool
+	metadataErrors *metadata.ErrorCounter
+	superblockState
 	metaStall store.StallMeter
 	faults    faults
 	host      hostState
@@ -198,7 +187,7 @@ func New(options Options) *Pair {
 	metadataErrors := metadata.NewErrorCounter(options.Files, options.MetadataDirectory)
 	options.Files = metadataErrors
 	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger, metadataErrors: metadataErrors}
-	p.volumeLoops = map[uint64]*volumeLoop{}
+	p.loops = newLoops(options.NewExecutor, cmp.Or(options.LaneCount, replication.LaneCount))
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
@@ -218,9 +207,6 @@ func New(options Options) *Pair {
 		BeforeRepair: func(t *task.Task, reports []divergence.Report) {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
 		},
-	}
-	for range 1 + cmp.Or(options.LaneCount, replication.LaneCount) {
-		p.linkExecutors = append(p.linkExecutors, options.NewExecutor())
 	}
 	p.scanPacer = scan.NewPacer(&p.shared.GuestLatency)
 	p.connector = p.newConnector()
@@ -286,9 +272,7 @@ func (p *Pair) step() {
 	if !p.stopping {
 		action = p.machine.Next(now)
 	}
-	volatile := p.machine.GetVolatileState()
-	p.peerRegion.Store(volatile.LastPeer, volatile.PeerCheckpoint)
-	p.volatileRegion.Store(volatile)
+	p.regions.storeMembership(p.machine.GetVolatileState())
 	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
 	p.applyPolicy(now)
 	if s := p.session; s != nil && s.IsAccepted() && !p.mayContinue(s) {

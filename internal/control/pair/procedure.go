@@ -12,7 +12,7 @@ import (
 // The primary calls these procedures.
 var (
 	// prepareProcedure exchanges the summaries of volumes, by ID, and makes the secondary ready for their links.
-	prepareProcedure         = peer.Procedure[summaryList, summaryList]{Name: "pair.prepare", IsLarge: true}
+	prepareProcedure         = peer.Procedure[summaries, summaries]{Name: "pair.prepare", IsLarge: true}
 	finishResyncProcedure    = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.finish-resync"}
 	checkImagesProcedure     = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.check-images"}
 	storeCheckpointProcedure = peer.Procedure[checkpointRequest, peer.Empty]{Name: "pair.store-checkpoint"}
@@ -29,10 +29,7 @@ type checkpointRequest struct {
 }
 
 func (p *Pair) registerHandlers() {
-	handleWithCatalogLock(p, prepareProcedure, func(t *task.Task, s *session, other summaryList) (summaryList, error) {
-		own, err := p.handlePrepare(t, s, other.index())
-		return own.list(), err
-	})
+	handleWithCatalogLock(p, prepareProcedure, p.handlePrepare)
 	handleWithCatalogLock(p, finishResyncProcedure, p.handleFinishResync)
 	handleOnSecondary(p, checkImagesProcedure, p.handleCheckImages)
 	handleOnSecondary(p, storeCheckpointProcedure, func(t *task.Task, _ *session, request checkpointRequest) (peer.Empty, error) {

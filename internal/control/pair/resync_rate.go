@@ -1,7 +1,6 @@
 package pair
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -14,8 +13,6 @@ import (
 // This file has the minimum rate of resyncs and image checks, and the estimate of the time left.
 
 const (
-	// minRateRegionSize holds the rate for the next process of this boot.
-	minRateRegionSize = 8
 	// lowestMinRate bounds the wait for one chunk to a second.
 	lowestMinRate = 1 << 20
 	// The estimate uses the progress of the last one or two rateIntervals.
@@ -38,16 +35,9 @@ func (p *Pair) SetResyncMinRate(rate int64) error {
 }
 
 func (p *Pair) storeMinRate(rate int64) {
-	binary.NativeEndian.PutUint64(p.minRateRegion, uint64(rate))
+	p.regions.minRate.store(uint64(rate))
 	p.scanPacer.SetMinRate(rate)
 	p.resync.startEstimate(p.resync.latest)
-}
-
-func (p *Pair) openMinRate() (err error) {
-	if p.minRateRegion, err = p.options.Volatile.Map("resync-min-rate", minRateRegionSize); err == nil {
-		p.scanPacer.SetMinRate(int64(binary.NativeEndian.Uint64(p.minRateRegion)))
-	}
-	return err
 }
 
 // resyncProgress describes the running resync, or else the last one.

@@ -132,12 +132,6 @@ func (r *Reporter) HasAcceptedLoss(volume string, offset, length int64) bool {
 // CountReports returns the number of stored reports, and of unrepaired ones.
 func (r *Reporter) CountReports() (total, unrepaired int) { return r.log.Count() }
 
-// AreAllRepaired reports that no report is unrepaired, or still waits to be added to the log.
-func (r *Reporter) AreAllRepaired() bool {
-	_, unrepairedCount := r.log.Count()
-	return unrepairedCount == 0 && !r.isStoring
-}
-
 // CountAdded returns the number of reports that OnAdded has received.
 func (r *Reporter) CountAdded() int64 { return r.addedCount }
 
