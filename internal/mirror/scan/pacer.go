@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,8 @@ const (
 	stallTimeout = time.Second
 	// initialWindow applies until the first chunks have shown how long they take.
 	initialWindow = 1.0 / 8
+	// A scan that is not urgent keeps backgroundRate bytes per second, or plannedRateShare of a rate of its own.
+	backgroundRate, plannedRateShare = 20e6, 0.25
 	// Urgent scans make up for at most maxArrears in which they have stayed below their minimum rate.
 	maxArrears = 100 * time.Millisecond
 )
@@ -59,6 +63,8 @@ type Grant struct {
 	startedAt  time.Duration
 	generation int
 	sizeBytes  int64
+	// plannedRate is that of a scan with a pace, or 0.
+	plannedRate float64
 	// isUrgent is Spec.IsUrgent, and isOwed means that the grant is a part of the minimum rate.
 	isUrgent, isOwed bool
 }
@@ -138,7 +144,7 @@ func (p *Pacer) Release(grant Grant) {
 		p.load, p.settledAt = p.load-grant.weight, now+min(duration, stallTimeout)
 	}
 	if !grant.isOwed && grant.sizeBytes > 0 {
-		p.control.noteChunk(duration, grant.isUrgent && p.minRate == 0)
+		p.control.noteChunk(duration, p.getFloorRate(grant))
 	}
 	switch {
 	case !p.isIdle(now) && !grant.isOwed:
@@ -149,6 +155,14 @@ func (p *Pacer) Release(grant Grant) {
 		p.idleWindow = max(p.idleWindow-grant.weight, minIdleWindow)
 	}
 	p.dispatch(grant.scheduler, nil)
+}
+
+// getFloorRate returns the rate for which the scan of grant may use the window's floor.
+func (p *Pacer) getFloorRate(grant Grant) float64 {
+	if grant.isUrgent && p.minRate == 0 {
+		return math.Inf(1)
+	}
+	return cmp.Or(plannedRateShare*grant.plannedRate, backgroundRate)
 }
 
 // Tick is called about ten times a second on any scheduler. It measures the guests while no scan runs.

@@ -278,6 +278,7 @@ func (s *scanner) acquireGrant(t *task.Task, sizeBytes int64, dueAt time.Duratio
 	}
 	if !shouldGiveUp() {
 		grant = s.Pacer.Acquire(t, s.volume.Scheduler, sizeBytes, s.IsUrgent, shouldGiveUp)
+		grant.plannedRate = max(s.CoverRate, s.ReadRate)
 	}
 	return grant
 }

@@ -20,8 +20,6 @@ const (
 	// However it affects the guests, an urgent scan may run for minShare of the time, or have one chunk in flight for each
 	// requestsPerChunk guest requests. Chunks that take less than fastChunkTime show a disk with room for up to maxFloor.
 	minShare, requestsPerChunk, fastChunkTime, maxFloor = 1.0 / 3, 2, 2500 * time.Microsecond, 8
-	// Any other scan gets as much of that as it needs for backgroundRate bytes per second.
-	backgroundRate = 20e6
 
 	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
 	// disk it lasts for twice the guests' p99.
@@ -64,14 +62,12 @@ func (c *windowControl) getWindow() float64 {
 	return min(max(c.window, c.floor), maxWindow)
 }
 
-// noteChunk follows a chunk that took duration.
-func (c *windowControl) noteChunk(duration time.Duration, isUrgent bool) {
+// noteChunk follows a chunk that took duration, of a scan that needs no more of that minimum than for rate bytes per second.
+func (c *windowControl) noteChunk(duration time.Duration, rate float64) {
 	const newestShare = 1.0 / 8
 	speed := float64(fastChunkTime) / float64(max(duration, 1))
 	floor := max(minShare, min(speed*speed, maxFloor), c.guestDepth/requestsPerChunk)
-	if !isUrgent {
-		floor = min(floor, backgroundRate*duration.Seconds()/block.MaxChunkSize)
-	}
+	floor = min(floor, rate*max(duration, 1).Seconds()/block.MaxChunkSize)
 	c.floor += (min(floor, maxWindow) - c.floor) * newestShare
 }
 
