@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	minUpdateCount = 4096
 )
 
-// changes is what distinguishes a table from its latest flush.
+// changes is what distinguishes a table from its latest encoding.
 type changes struct {
 	isRecording bool
 	// updates holds the encoded runs that were added, oldest first.
@@ -24,34 +25,45 @@ type changes struct {
 	segments rangeset.Set
 }
 
-// RecordChanges enables FlushChanges, from the table's current content on.
+// RecordChanges enables AppendChanges, from the table's current content on.
 func (t *Table) RecordChanges() {
 	t.applyBatch()
 	t.changes = changes{isRecording: true}
 }
 
-// HasChanges reports whether the table has changed since the start of the latest flush.
-func (t *Table) HasChanges() bool {
-	return t.batch.count > 0 || len(t.changes.updates) > 0 || !t.changes.segments.IsEmpty()
-}
-
-// FlushChanges is like Flush, but its result has only the changes since the start of the previous flush of either
-// kind. It is valid for ApplyChanges only after the results of all flushes since the latest summary.
-func (t *Table) FlushChanges(done func(changes []byte)) {
-	taken := t.takeChanges()
-	prefix := binary.LittleEndian.AppendUint32(nil, uint32(len(taken.updates)/updateSize))
-	t.startFlush(&flush{prefix: append(prefix, taken.updates...), segments: taken.segments, isPartial: true, done: done})
-}
-
-func (t *Table) takeChanges() changes {
+// GetChangesSize returns the most that AppendChanges would append now, apart from its header. It is 0 without changes.
+func (t *Table) GetChangesSize() int {
 	t.applyBatch()
-	taken := t.changes
-	t.changes = changes{isRecording: taken.isRecording}
-	return taken
+	size := len(t.changes.updates)
+	for indexes := range t.changes.segments.Runs(allSegments) {
+		for _, source := range t.segments[indexes.First:indexes.End()] {
+			size += source.getMaxEncodedSize()
+		}
+	}
+	return size
+}
+
+// AppendChanges is like AppendSummary, but appends only the changes since the start of the previous call of either.
+// They are valid for ApplyChanges only after all others since the latest summary.
+func (t *Table) AppendChanges(current *task.Task, content []byte) []byte {
+	t.applyBatch()
+	start := len(content)
+	content = growContent(current, content, summaryHeaderSize+4+len(t.changes.updates))
+	content = binary.LittleEndian.AppendUint32(content[:start+summaryHeaderSize], uint32(len(t.changes.updates)/updateSize))
+	content = append(content, t.changes.updates...)
+	segments := t.changes.segments
+	t.forgetChanges()
+	content = t.appendSegments(current, content, &segments, true)
+	t.putSummaryHeader(content[start:])
+	return content
+}
+
+func (t *Table) forgetChanges() {
+	t.changes.updates, t.changes.segments = t.changes.updates[:0], rangeset.Set{}
 }
 
 // recordUpdates notes new runs. Once they exceed a quarter of the table's runs, it notes their segments instead, which
-// bounds both their memory and the ratio of a flush's size to its updates.
+// bounds both their memory and the ratio of their encoded size to its updates.
 func (t *Table) recordUpdates(segmentIndex int, updates []run) {
 	c := &t.changes
 	if !c.isRecording || c.segments.Contains(int64(segmentIndex)) {
@@ -64,7 +76,7 @@ func (t *Table) recordUpdates(segmentIndex int, updates []run) {
 		for encoded := range slices.Chunk(c.updates, updateSize) {
 			t.recordSegment(int(binary.LittleEndian.Uint32(encoded)))
 		}
-		c.updates = nil
+		c.updates = c.updates[:0]
 	}
 }
 
@@ -74,7 +86,7 @@ func (t *Table) recordSegment(index int) {
 	}
 }
 
-// ApplyChanges applies a result of FlushChanges. It follows Open and SuspendWriteBack, and precedes any other use.
+// ApplyChanges applies a result of AppendChanges. It follows Open and SuspendWriteBack, and precedes any other use.
 // After an error the table can only be closed.
 func (t *Table) ApplyChanges(content []byte) error {
 	content, err := t.decodeHeader(content)

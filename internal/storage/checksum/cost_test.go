@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 )
 
@@ -197,7 +198,7 @@ func BenchmarkCost(b *testing.B) {
 			})
 			start, summarySize := time.Now(), 0
 			for _, table := range cache.tables {
-				table.Flush(func(summary []byte) { summarySize += len(summary) })
+				task.NewScheduler(run.host).Go(func(t *task.Task) { summary := table.AppendSummary(t, nil); summarySize += len(summary) })
 			}
 			run.host.drainCallbacks()
 			b.Logf("flush: %v, summaries %d MiB, longest callback %v", time.Since(start), summarySize>>20, slices.Max(run.host.callbackTimes))

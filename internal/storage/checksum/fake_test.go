@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 )
 
@@ -51,6 +52,9 @@ func (h *fakeHost) AnnounceWork(int)                       {}
 func (h *fakeHost) Defer(callback func())                  { h.Post(callback) }
 func (h *fakeHost) After(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) }
 func (h *fakeHost) Now() time.Duration                     { return h.now }
+
+// runTask returns when body first waits.
+func (h *fakeHost) runTask(body func(t *task.Task)) { task.NewScheduler(h).Go(body) }
 
 // expireTimers advances the clock, and posts the callback of every timer.
 func (h *fakeHost) expireTimers() {

@@ -13,7 +13,6 @@ func getRunLimit(shareCount int64) int64 {
 // GetMaxSummarySize returns the size of the largest summary after LimitSummary(shareCount), without congestion, if at
 // most that many segments have been written back.
 func GetMaxSummarySize(shareCount int64) int64 {
-	const maxPageStateSize = 10 // With a generation below 1<<42.
 	recordSize := int64(segmentHeaderSize + pagesPerSegment*maxPageStateSize)
 	return summaryHeaderSize + shareCount*recordSize + getRunLimit(shareCount)*5/4
 }

@@ -42,8 +42,9 @@ type model struct {
 	updateCount, flushedCount int
 	lastUpdates               [modelBlockCount/regionBlocks + 1]int
 	summary                   []byte
-	// changes holds the results of FlushChanges since the summary.
-	changes [][]byte
+	// changes holds the results of AppendChanges since the summary.
+	changes    [][]byte
+	isFlushing bool
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -70,6 +71,7 @@ func (m *model) openTable() {
 		m.table.LimitSummary(1)
 	}
 	clear(m.lookupCounts)
+	m.isFlushing = false
 }
 
 // chooseRange favors the boundaries of pages and segments.
@@ -166,16 +168,31 @@ func (m *model) checkListing() {
 }
 
 func (m *model) startFlush() {
-	updateCount := m.updateCount
-	if m.host.random.IntN(4) == 0 {
-		m.table.Flush(func(summary []byte) { m.summary, m.changes, m.flushedCount = summary, nil, updateCount })
-	} else {
-		m.table.FlushChanges(func(changes []byte) { m.changes, m.flushedCount = append(m.changes, changes), updateCount })
+	if m.isFlushing {
+		return
+	}
+	m.isFlushing = true
+	m.host.runTask(func(t *task.Task) {
+		updateCount := m.updateCount
+		if m.host.random.IntN(4) == 0 {
+			m.summary, m.changes = m.table.AppendSummary(t, nil), nil
+		} else {
+			m.changes = append(m.changes, m.table.AppendChanges(t, nil))
+		}
+		m.flushedCount, m.isFlushing = updateCount, false
+	})
+}
+
+func (m *model) finishFlush() {
+	for m.isFlushing {
+		require.True(m.t, m.host.runStep())
 	}
 }
 
 func (m *model) restartCleanly() {
+	m.finishFlush()
 	m.startFlush()
+	m.finishFlush()
 	isClosed := false
 	m.table.Close(func() { isClosed = true; require.Empty(m.t, m.host.inFlight) })
 	m.host.runUntilIdle()

@@ -2,7 +2,7 @@
 //
 // Updates accumulate in memory as sorted runs, which also answer lookups. Under
 // memory pressure the runs of one segment are merged into its pages, which two
-// files hold. Flush merges nothing: it returns the runs in the summary.
+// files hold. A summary contains the runs, so it needs no merge.
 // docs/internals/format-checksums.md describes the formats and the crash consistency rules.
 package checksum
 

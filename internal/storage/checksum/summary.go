@@ -5,11 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
 )
 
 const (
 	summaryHeaderSize = 16
 	segmentHeaderSize = 7
+	// maxPageStateSize holds for a generation below 1<<42.
+	maxPageStateSize = 10
+	// encodeStepSize and encodeStepCount are the bytes and the segments after which an encoding yields to the loop.
+	encodeStepSize, encodeStepCount = 16 << 10, 256
+	// maxInlineGrowth is the largest buffer whose page faults the loop takes.
+	maxInlineGrowth = 64 << 10
 	// maxGeneration keeps the generation counter far from overflow.
 	maxGeneration = math.MaxInt64
 )
@@ -23,17 +33,65 @@ const (
 
 var errTruncated = errors.New("content is truncated")
 
+var allSegments = rangeset.Range{Count: maxSegmentCount}
+
+// AppendSummary appends a summary for Open. Every earlier update is durable once the caller has stored it atomically,
+// with a checksum. It performs no I/O: the pages that the summary names are durable already, and it contains the runs,
+// so its size can reach five eighths of the cache's budget. Neither Close nor another encoding may overlap it.
+func (t *Table) AppendSummary(current *task.Task, content []byte) []byte {
+	t.applyBatch()
+	t.forgetChanges()
+	var segments rangeset.Set
+	segments.Add(rangeset.Range{Count: int64(len(t.segments))})
+	start := len(content)
+	content = t.appendSegments(current, append(content, make([]byte, summaryHeaderSize)...), &segments, false)
+	t.putSummaryHeader(content[start:])
+	return content
+}
+
+// appendSegments yields between segments, so each is consistent only by itself.
+func (t *Table) appendSegments(current *task.Task, content []byte, indexes *rangeset.Set, includesZero bool) []byte {
+	stepEnd, stepCount := len(content)+encodeStepSize, 0
+	for run := range indexes.Runs(allSegments) {
+		for index := int(run.First); index < int(run.End()); index++ {
+			if stepCount++; stepCount > encodeStepCount || len(content) > stepEnd {
+				current.Yield()
+				stepEnd, stepCount = len(content)+encodeStepSize, 0
+			}
+			if includesZero || !t.segments[index].isZero() {
+				content = growContent(current, content, t.segments[index].getMaxEncodedSize())
+				content = appendSegment(content, index, t.segments[index])
+			}
+		}
+	}
+	return content
+}
+
+// growContent gives content room for size more bytes. It makes a large array, and takes its page faults, outside the loop.
+func growContent(current *task.Task, content []byte, size int) []byte {
+	if len(content)+size <= max(cap(content), maxInlineGrowth) {
+		return slices.Grow(content, size)
+	}
+	var grown []byte
+	_ = current.Offload(func() error {
+		grown = make([]byte, 2*len(content)+size)
+		for offset := copy(grown, content); offset < len(grown); offset += pageSize {
+			grown[offset] = 0
+		}
+		return nil
+	})
+	return grown[:len(content)]
+}
+
 func (t *Table) putSummaryHeader(content []byte) {
 	binary.LittleEndian.PutUint64(content, t.tableID)
 	binary.LittleEndian.PutUint64(content[8:], t.generation)
 }
 
-// estimateSegmentSize returns the typical size of the record of source.
-func estimateSegmentSize(source *segment) int {
-	const typicalPageStateSize = 6
-	size := segmentHeaderSize + runSize*len(source.runs)
-	if source.pages != nil {
-		size += typicalPageStateSize * pagesPerSegment
+func (s *segment) getMaxEncodedSize() int {
+	size := segmentHeaderSize + runSize*len(s.runs)
+	if s.pages != nil {
+		size += maxPageStateSize * pagesPerSegment
 	}
 	return size
 }

@@ -61,7 +61,6 @@ type Table struct {
 	congestionCallbacks     []func()
 	// writeBackCount counts the write-backs that have become durable.
 	writeBackCount uint64
-	flushes        []*flush
 
 	// awaitsRetry holds for retryDelay after a write-back has failed with writeBackErr.
 	awaitsRetry    bool
@@ -72,14 +71,14 @@ type Table struct {
 	wasRepairing bool
 	nextRepairAt time.Duration
 
-	// operationCount counts the reads, write-backs, listings and flushes that Close waits for.
+	// operationCount counts the reads, write-backs and listings that Close waits for.
 	operationCount                  int
 	isClosing                       bool
 	onClosed                        func()
 	hasLoggedLoss, hasLoggedIOError bool
 }
 
-// Open returns the table that summary, a result of Flush, describes. With a nil
+// Open returns the table that summary, a result of AppendSummary, describes. With a nil
 // summary every block is Zero, and newTableID becomes the ID that distinguishes the
 // table's pages from those of any other. Each of files holds every page, and either
 // may be empty or damaged. Open performs no I/O, and does not retain summary.
@@ -210,8 +209,8 @@ func (t *Table) CollectStoredSegments() *rangeset.Set {
 	return &indexes
 }
 
-// Close calls done once the lookups, listings, flushes, repairs and write-back in
-// progress are complete, and frees the table's memory. It does not flush, does not close
+// Close calls done once the lookups, listings, repairs and write-back in
+// progress are complete, and frees the table's memory. It stores nothing, does not close
 // the files, and cancels OnCongestionCleared. The table must not be used after the call.
 func (t *Table) Close(done func()) {
 	t.isClosing, t.onClosed, t.congestionCallbacks = true, done, nil

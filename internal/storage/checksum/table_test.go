@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
 )
 
 func openTable(t testing.TB, host *fakeHost, cache *Cache, summary []byte) *Table {
@@ -17,7 +18,7 @@ func openTable(t testing.TB, host *fakeHost, cache *Cache, summary []byte) *Tabl
 }
 
 func flushTable(host *fakeHost, table *Table) (summary []byte) {
-	table.Flush(func(result []byte) { summary = result })
+	host.runTask(func(t *task.Task) { summary = table.AppendSummary(t, nil) })
 	host.runUntilIdle()
 	return summary
 }
@@ -133,7 +134,7 @@ func TestFlushTerminatesUnderContinuousSets(t *testing.T) {
 	}
 	setRandomBlocks(50_000)
 	isDone := false
-	table.Flush(func([]byte) { isDone = true })
+	host.runTask(func(t *task.Task) { table.AppendSummary(t, nil); isDone = true })
 	for step := 0; !isDone; step++ {
 		require.Less(t, step, 2000)
 		setRandomBlocks(100)

@@ -286,7 +286,7 @@ func (f *fixture) describeVolume(
 		return slices.Collect(set.Runs(rangeset.Range{Count: 1 << 32}))
 	}
 	return convertedVolume{
-		Condition: state.Condition, Dirty: list(&state.Dirty), Bad: list(&state.Bad),
+		Condition: state.Condition, Dirty: list(&state.Dirty.Set), Bad: list(&state.Bad.Set),
 		Mismatched: list(&mismatched), Unknown: list(&unknown), ChangeToken: state.CleanStop.ChangeToken,
 	}, err
 }

@@ -168,5 +168,5 @@ type Sets struct {
 
 // GetSets returns the replica's block sets.
 func (r *Replica) GetSets() Sets {
-	return Sets{Dirty: &r.state.Dirty, Open: &r.open.blocks, Bad: &r.state.Bad}
+	return Sets{Dirty: &r.state.Dirty.Set, Open: &r.open.blocks, Bad: &r.state.Bad.Set}
 }

@@ -7,7 +7,10 @@ import (
 	"fmt"
 
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
 )
+
+// This file encodes the content of a commit: sections with the header, the records and each set, and then the table's part.
 
 // setCount counts State.Dirty, State.Bad and State.Changed.
 const setCount = 2 + MaxBackupCount
@@ -20,83 +23,90 @@ type storedHeader struct {
 	IsSparse   bool  `json:"is_sparse"`
 }
 
-// content is a state without its table, at one instant. Any goroutine may use it. The zero value precedes a base.
-type content struct {
-	header  storedHeader
-	sets    [setCount]rangeset.Set
-	records []byte
+func (s *State) getSets() [setCount]*Set {
+	sets := [setCount]*Set{&s.Dirty, &s.Bad}
+	for index := range s.Changed {
+		sets[setCount-MaxBackupCount+index] = &s.Changed[index]
+	}
+	return sets
 }
 
-// encodeSince returns the sections that turn previous into c: the header, the records, and what each set has lost and gained.
-// The table's section follows them, without a size.
-func (c *content) encodeSince(previous *content) (encoded []byte, hasChanged bool) {
-	header, err := json.Marshal(c.header)
-	if err != nil {
+// getChangesSize returns the size of what the sets and the table add to a delta, and false if a set needs a base.
+func (s *State) getChangesSize() (size int, isComplete bool) {
+	size, isComplete = s.Table.GetChangesSize(), true
+	for _, set := range s.getSets() {
+		size, isComplete = size+len(set.changes), isComplete && !set.needsBase
+	}
+	return size, isComplete
+}
+
+// appendHeader appends the sections that a base and a delta have in common.
+func (s *State) appendHeader(content []byte, header *storedHeader) []byte {
+	start, writer := len(content), bytes.NewBuffer(littleEndian.AppendUint32(content, 0))
+	if err := json.NewEncoder(writer).Encode(header); err != nil {
 		panic(fmt.Sprintf("volumestate: encode the header: %v", err))
 	}
-	encoded = appendSection(appendSection(nil, header), c.records)
-	hasChanged = c.header != previous.header || !bytes.Equal(c.records, previous.records)
-	for index := range c.sets {
-		old, current := &previous.sets[index], &c.sets[index]
-		added, removed := subtract(current, old), &rangeset.Set{}
-		if old.Count()+added.Count() != current.Count() {
-			removed = subtract(old, current)
+	content = writer.Bytes()
+	littleEndian.PutUint32(content[start:], uint32(len(content)-start-sizeFieldSize))
+	return appendSection(content, s.Records)
+}
+
+// appendDelta captures the sets before it first waits.
+func (s *State) appendDelta(t *task.Task, content []byte) []byte {
+	for _, set := range s.getSets() {
+		content = appendSection(content, set.changes)
+		set.forgetChanges()
+	}
+	return s.Table.AppendChanges(t, content)
+}
+
+// appendBase captures the sets before it first waits.
+func (s *State) appendBase(t *task.Task, content []byte) []byte {
+	var clones [setCount]rangeset.Set
+	for index, set := range s.getSets() {
+		clones[index].AddSet(&set.Set)
+		set.forgetChanges()
+	}
+	for index := range clones {
+		var encoded []byte
+		if !clones[index].IsEmpty() {
+			_ = t.Offload(func() error { encoded = clones[index].Encode(); return nil })
 		}
-		encoded = appendSet(appendSet(encoded, removed), added)
-		hasChanged = hasChanged || !added.IsEmpty() || !removed.IsEmpty()
+		content = appendSection(content, encoded)
 	}
-	return encoded, hasChanged
+	return s.Table.AppendSummary(t, content)
 }
 
-func subtract(minuend, subtrahend *rangeset.Set) *rangeset.Set {
-	difference := minuend.Clone()
-	difference.RemoveSet(subtrahend)
-	return difference
+func appendSection(content, section []byte) []byte {
+	return append(littleEndian.AppendUint32(content, uint32(len(section))), section...)
 }
 
-func appendSet(encoded []byte, set *rangeset.Set) []byte {
-	if set.IsEmpty() {
-		return appendSection(encoded, nil)
-	}
-	return appendSection(encoded, set.Encode())
-}
-
-func appendSection(encoded, section []byte) []byte {
-	return append(littleEndian.AppendUint32(encoded, uint32(len(section))), section...)
-}
-
-// apply is the inverse of encodeSince. It returns the table's section.
-func (c *content) apply(encoded []byte) (tableSection []byte, err error) {
-	var sections [2 + 2*setCount][]byte
+// applyCommit decodes content into s.stored, s.Records and the sets, and returns the table's part. It may run outside the loop.
+func (s *State) applyCommit(content []byte, isBase bool) (tablePart []byte, err error) {
+	var sections [2 + setCount][]byte
 	for index := range sections {
-		if len(encoded) < 4 || int(littleEndian.Uint32(encoded)) > len(encoded)-4 {
+		if len(content) < sizeFieldSize || int(littleEndian.Uint32(content)) > len(content)-sizeFieldSize {
 			return nil, errors.New("a section is truncated")
 		}
-		end := 4 + int(littleEndian.Uint32(encoded))
-		sections[index], encoded = encoded[4:end], encoded[end:]
+		end := sizeFieldSize + int(littleEndian.Uint32(content))
+		sections[index], content = content[sizeFieldSize:end], content[end:]
 	}
-	c.header, c.records = storedHeader{}, bytes.Clone(sections[1])
-	if err := json.Unmarshal(sections[0], &c.header); err != nil {
+	s.stored, s.Records = storedHeader{}, bytes.Clone(sections[1])
+	if err := json.Unmarshal(sections[0], &s.stored); err != nil {
 		return nil, err
 	}
-	if h := c.header; h.BlockCount < 0 || h.BlockCount > maxBlockCount || h.Condition > ImageReplaced {
+	if h := s.stored; h.BlockCount < 0 || h.BlockCount > maxBlockCount || h.Condition > ImageReplaced {
 		return nil, fmt.Errorf("block_count %d or condition %d is out of range", h.BlockCount, h.Condition)
 	}
-	for index := range c.sets {
-		removed, removedErr := decodeSet(sections[2+2*index])
-		added, addedErr := decodeSet(sections[3+2*index])
-		if err := errors.Join(removedErr, addedErr); err != nil {
+	for index, set := range s.getSets() {
+		if section := sections[2+index]; !isBase {
+			err = set.applyChanges(section)
+		} else if len(section) > 0 {
+			err = set.UnmarshalBinary(section)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("set %d: %w", index, err)
 		}
-		c.sets[index].RemoveSet(removed)
-		c.sets[index].AddSet(added)
 	}
-	return encoded, nil
-}
-
-func decodeSet(section []byte) (*rangeset.Set, error) {
-	if len(section) == 0 {
-		return &rangeset.Set{}, nil
-	}
-	return rangeset.Decode(section)
+	return content, nil
 }

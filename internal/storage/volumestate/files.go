@@ -1,11 +1,11 @@
 package volumestate
 
 import (
+	"cmp"
 	"errors"
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // ListPaths returns the two state files and the two table files of the volume whose Options.Path is path.
@@ -50,21 +50,27 @@ func closeFiles(files []store.File) (err error) {
 	return err
 }
 
-// runOps runs ops in order on both files at once.
-func (p filePair) runOps(t *task.Task, ops ...store.Op) error {
-	return task.ForEach(t, p[:], len(p), func(t *task.Task, file store.File) error {
-		for _, op := range ops {
-			if err := metadata.RunOp(t, file, &op); err != nil {
-				return err
+// run runs op on both files at once.
+func (p filePair) run(t *task.Task, op store.Op) error {
+	ops, pendingCount := [...]store.Op{op, op}, len(p)
+	t.Await(func(resume func()) {
+		onDone := func() {
+			if pendingCount--; pendingCount == 0 {
+				resume()
 			}
 		}
-		return nil
+		for index, file := range p {
+			ops[index].OnDone = onDone
+			file.Submit(&ops[index])
+		}
 	})
+	return cmp.Or(ops[0].Err, ops[1].Err)
 }
 
 // allocate reserves length bytes at offset in both files, and extends them to that range's end.
 func (p filePair) allocate(t *task.Task, offset, length int64) error {
-	return p.runOps(t,
-		store.Op{Kind: store.Allocate, Offset: offset, Length: length},
-		store.Op{Kind: store.Extend, Length: offset + length})
+	if err := p.run(t, store.Op{Kind: store.Allocate, Offset: offset, Length: length}); err != nil {
+		return err
+	}
+	return p.run(t, store.Op{Kind: store.Extend, Length: offset + length})
 }

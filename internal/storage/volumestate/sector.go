@@ -6,7 +6,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/bufferpool"
 )
 
 // The layout of a sector, in bytes. The bodies of a commit's sectors hold its size (4 bytes), its content, and zeros.
@@ -54,22 +53,20 @@ func getCommitSize(contentSize int64) int64 {
 
 func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }
 
-// encodeSectors returns the blocks of a commit that starts at start.
-func encodeSectors(ownerID uint64, start location, id commitID, content []byte) []byte {
-	blocks := bufferpool.AllocateAligned(int(getCommitSize(int64(len(content)))))
-	for offset := 0; offset < len(blocks); offset += block.SectorSize {
-		s := sector(blocks[offset:][:block.SectorSize])
+// encodeSectors fills blocks, which belong at start, with a commit's sectors from the one with the index firstSector.
+func encodeSectors(blocks []byte, ownerID uint64, start location, id commitID, content []byte, firstSector int64) {
+	for offset := int64(0); offset < int64(len(blocks)); offset += block.SectorSize {
+		s, contentOffset := sector(blocks[offset:][:block.SectorSize]), (firstSector+offset/block.SectorSize)*sectorBodySize-sizeFieldSize
 		body := s.getBody()
-		if offset == 0 {
+		if contentOffset < 0 {
 			littleEndian.PutUint32(body, uint32(len(content)))
-			body = body[sizeFieldSize:]
+			body, contentOffset = body[sizeFieldSize:], 0
 		}
-		content = content[copy(body, content):]
+		clear(body[copy(body, content[min(contentOffset, int64(len(content))):]):])
 		littleEndian.PutUint64(s[generationOffset:], id.generation)
 		littleEndian.PutUint64(s[hashOffset:], id.hash)
-		littleEndian.PutUint32(s, s.computeChecksum(ownerID, start.add(int64(offset)).getFileOffset()))
+		littleEndian.PutUint32(s, s.computeChecksum(ownerID, start.add(offset).getFileOffset()))
 	}
-	return blocks
 }
 
 // stripeSize is the unit in which a file's two areas alternate, so that both grow with the file.

@@ -118,7 +118,7 @@ func (s *State) allocatePages(t *task.Task, segments *rangeset.Set) error {
 	segments.RemoveSet(&s.space.segments)
 	for run := range segments.Runs(rangeset.Range{Count: maxBlockCount}) {
 		op := store.Op{Kind: store.Allocate, Offset: run.First * checksum.SegmentSize, Length: run.Count * checksum.SegmentSize}
-		if err := s.tableFiles.runOps(t, op); err != nil {
+		if err := s.tableFiles.run(t, op); err != nil {
 			return err
 		}
 		s.space.segments.Add(run)

@@ -136,8 +136,8 @@ type history struct {
 	durablePosition uint64
 }
 
-func (h *history) getSet(s *State, index int) *rangeset.Set {
-	return []*rangeset.Set{&s.Dirty, &s.Bad, &s.Changed[0], &s.Changed[MaxBackupCount-1]}[index]
+func (h *history) getSet(s *State, index int) *Set {
+	return []*Set{&s.Dirty, &s.Bad, &s.Changed[0], &s.Changed[MaxBackupCount-1]}[index]
 }
 
 func (h *history) addStep() {
@@ -165,8 +165,18 @@ func (h *history) replaySteps() {
 }
 
 func (h *history) applySets(s *State, next step) {
-	h.getSet(s, next.setIndex).RemoveSet(&next.removed)
-	h.getSet(s, next.setIndex).AddSet(&next.added)
+	set, blocks := h.getSet(s, next.setIndex), rangeset.Range{Count: maxBlockCount}
+	if next.added.Count()%8 == 1 { // These need a base.
+		set.RemoveSet(&next.removed)
+		set.AddSet(&next.added)
+		return
+	}
+	for run := range next.removed.Runs(blocks) {
+		set.Remove(run)
+	}
+	for run := range next.added.Runs(blocks) {
+		set.Add(run)
+	}
 }
 
 // checkOpenedState requires exactly the sets of the state's position, and after a replay the latest sums.
@@ -180,7 +190,7 @@ func (h *history) checkOpenedState() {
 	for index := range 4 {
 		expectedSet, actualSet := h.getSet(&expected, index), h.getSet(h.state, index)
 		require.Equal(h, expectedSet.Count(), actualSet.Count(), "set %d", index)
-		require.Equal(h, expectedSet.Count(), actualSet.CountShared(expectedSet), "set %d", index)
+		require.Equal(h, expectedSet.Count(), actualSet.CountShared(&expectedSet.Set), "set %d", index)
 	}
 	sums := map[int64]checksum.Sum{}
 	for _, next := range h.steps {
@@ -560,12 +570,12 @@ func FuzzOpen(f *testing.F) {
 	require.NoError(f, valid.create(Initial{BlockCount: testBlockCount}))
 	var contents [2][]byte
 	require.NoError(f, valid.run(func(t *task.Task) error {
-		next := &content{header: storedHeader{BlockCount: testBlockCount}}
-		next.sets[0].Add(rangeset.Range{First: 5, Count: 100})
-		for index, flush := range []func(func([]byte)){valid.state.Table.Flush, valid.state.Table.FlushChanges} {
-			valid.state.Table.Set(int64(index), []checksum.Sum{1})
-			valid.state.Table.Fill(checksum.SegmentBlockCount, checksum.SegmentBlockCount, checksum.Unknown*checksum.Sum(index))
-			contents[index], _ = encodeCommit(t, &content{}, next, flush)
+		s := valid.state
+		for index, appendRest := range []func(*task.Task, []byte) []byte{s.appendBase, s.appendDelta} {
+			s.Dirty.Add(rangeset.Range{First: 5, Count: 100 << index})
+			s.Table.Set(int64(index), []checksum.Sum{1})
+			s.Table.Fill(checksum.SegmentBlockCount, checksum.SegmentBlockCount, checksum.Unknown*checksum.Sum(index))
+			contents[index] = appendRest(t, s.appendHeader(nil, &storedHeader{BlockCount: testBlockCount}))
 		}
 		return nil
 	}))
@@ -574,8 +584,9 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, base, delta, damage []byte) {
 		f := newFixture(t, 1)
 		require.NoError(t, f.create(Initial{BlockCount: testBlockCount}))
-		require.NoError(t, f.run(func(t *task.Task) error { return f.state.chain.writeBase(t, base) }))
-		require.NoError(t, f.run(func(t *task.Task) error { return f.state.chain.writeDelta(t, delta) }))
+		stripe := getCommitBuffer().stripe
+		require.NoError(t, f.run(func(t *task.Task) error { return f.state.chain.writeBase(t, &commitBuffer{base, stripe}) }))
+		require.NoError(t, f.run(func(t *task.Task) error { return f.state.chain.writeDelta(t, &commitBuffer{delta, stripe}) }))
 		undamagedErr := f.reopen()
 		f.host.Disk.SetBlock(statePaths[0], stripeSize/block.Size, damage)
 		if err := f.reopen(); undamagedErr != nil {
