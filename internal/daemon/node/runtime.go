@@ -44,19 +44,22 @@ func prefaultHeap() {
 	var previous []byte
 	for cycleCount := countGCCycles(); countGCCycles() == cycleCount; {
 		step := make([]byte, hugePageSize)
-		adviseHugePages(step)
+		adviseHeap(step, unix.MADV_HUGEPAGE)
 		// The last huge page of previous ends within step. Linux before 5.14 refuses the advice, which costs only latency.
 		_ = unix.Madvise(previous, unix.MADV_POPULATE_WRITE)
 		previous = step
 	}
+	// Otherwise khugepaged collapses a few more pages every 10 s, and blocks all threads meanwhile. Existing huge pages stay.
+	adviseHeap(previous, unix.MADV_COLLAPSE)
+	adviseHeap(previous, unix.MADV_NOHUGEPAGE)
 }
 
-// adviseHugePages covers the heap from the end of ballast to the end of last. With
-// many volumes, that saves each request dozens of misses in the translation lookaside buffer.
-func adviseHugePages(last []byte) {
+// adviseHeap covers the heap from the end of ballast to the end of last. With
+// many volumes, huge pages save each request dozens of misses in the translation lookaside buffer.
+func adviseHeap(last []byte, advice uintptr) {
 	start, end := getEndAddress(ballast), getEndAddress(last)
 	if start < end {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE) // A failure costs only latency.
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, advice) // A failure costs only latency.
 	}
 }
 
