@@ -11,3 +11,5 @@
 **Cause.** Unknown. The machines were shared, so CPU starvation may explain some.
 
 **Tried.** Nothing. Each needs a long run on an otherwise idle machine.
+
+**Since then,** single slow requests were [traced](../design/stalls.md) to `khugepaged` and to garbage collections, which explains stalls of up to 70 ms. None of the longer events has been reproduced.

@@ -7,3 +7,5 @@
 | Histories "A removed image is reported" and "... beside a missed write" | They also require `checksum-mismatch` for the block | The same |
 | `TestCollidingChecksums` | Sets the new input `IsWritten` | It describes a missed write |
 | `TestStoreNeedsNoFreeSpace` | The sparse volume's blocks are written, and written back, before the disk fills | `State.Allocate` no longer exists. A new test covers segments that were never written back |
+| `TestTableMatchesModel` | One encoding runs at a time, and ends before `Close` | `State` never overlaps them, so the table's queue of flushes is gone |
+| `volumestate`'s random histories | Seven steps of eight change a set by ranges, and the rest by whole sets | Only the former make a delta now |

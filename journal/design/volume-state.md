@@ -24,7 +24,7 @@ So `volumestate` owns the checksum table too, and one commit covers the header, 
 - **Sectors.** Each has a checksum, the commit's generation and the hash of its content, which is seeded by the previous commit's. A reader takes each sector from either file.
   A generation alone would not do: after a crash it can be assigned again, which is how an earlier attempt at [K12](../bugs/K12-torn-checksum-page.md) rebuilt an abandoned page.
 - **Repair is a new base.** The first plan copied single blocks between the files. A base from memory needs no code of its own, and never overwrites the only copy.
-- **The sets are compared, not tracked.** A commit clones them, which shares their memory, and subtracts the previous clone outside the loop. So the write path uses plain sets.
+- **The sets record their changes.** At first a commit cloned them, and subtracted the previous clone. But a clone makes the next change of each container copy it: see [the stalls](stalls.md).
 - **The table records its updates,** 12 bytes each, and names the segments that changed otherwise. Without the latter, a start would load runs that were written back long ago, and begin congested.
 
 ## Space

@@ -27,6 +27,7 @@ func (m *model) decideClosedBlock(s *state) recovery.ClosedDecision {
 	}
 	peer := s.getPeer()
 	block := recovery.ClosedBlock{Primary: describe(s.getPrimary()), Peer: describe(peer), IsDirty: m.isDirty(s)}
+	block.IsWritten = block.IsDirty
 	block.DoDigestsDiffer = block.Primary.Content != block.Peer.Content
 	switch {
 	case peer.isListed:

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +42,9 @@ type extentCursor struct {
 	pending []fiemapExtent
 }
 
+// extentCursors spares each listing 28 KB of garbage.
+var extentCursors = sync.Pool{New: func() any { return new(extentCursor) }}
+
 // findDataEnd returns an offset up to which the data at start goes on. SEEK_HOLE has no bound, and visits every extent up to the
 // next hole, which takes seconds in a large, fragmented file. So it runs only where FIEMAP lists no written extent, as on tmpfs.
 func (c *extentCursor) findDataEnd(start int64) (int64, error) {
@@ -78,7 +82,9 @@ func (d *descriptor) listExtents(op *Op) error {
 		return err
 	}
 	end := op.Offset + op.Length
-	cursor := &extentCursor{fd: d.fd, end: end}
+	cursor := extentCursors.Get().(*extentCursor)
+	defer extentCursors.Put(cursor)
+	cursor.fd, cursor.end, cursor.pending = d.fd, end, nil
 	for offset := op.Offset; offset < end && len(op.Extents) < MaxExtents; {
 		start, err := unix.Seek(d.fd, offset, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) || start >= end {

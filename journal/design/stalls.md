@@ -1,0 +1,37 @@
+# The stalls behind p99.9
+
+## Problem
+
+On tmpfs the write p99.9 was 6 to 12 ms in [most runs of format 5](cost-of-format-5.md), and 13 ms in one run of three of 0.4.0. The suspect was the checkpoint at half a ring.
+
+## Method
+
+A throwaway patch logged each callback of over 250 µs, each checkpoint and each garbage collection, on the clock of `twindisk-guest --slow-threshold 1ms`. A script grouped the slow writes
+into episodes, and listed the events and the samples of `perf record -a -g -k monotonic` within each. All figures are single runs on an otherwise idle VM with 32 vCPUs of an AMD EPYC, in µs.
+Runs that lost over 0.1 cores to other machines showed nothing but that loss, and are left out.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| `khugepaged` collapses the heap | One episode of 42 to 70 ms in 5 of 6 runs, with every worker blocked. 25 of its 32 samples are in `collapse_huge_page`. The copy is that slow because the VM's host first has to supply the page | The start collapses the heap once, and withdraws `MADV_HUGEPAGE` |
+| Garbage collections | 3 to 6 ms each with 40 volumes, and 12 to 22 ms at 100,000 writes/s. The node allocated 6.5 MB/s, and 25 MB/s at that rate | A commit reuses one buffer. A listing of extents reuses its 28 KB |
+| The checkpoint itself | Episodes of at most 1.6 ms. It woke three threads for each volume, and took 30 to 50 ms in all | A small commit stays on the volume's loop, and a large one yields after each 16 KiB |
+
+**The suspect was mostly innocent:** a checkpoint hurt through its garbage, and the largest stall was in 0.4.0 too.
+
+## Each change by itself
+
+| `peak-4k`, 40 volumes, 12 to 15 s | p99 | p99.9 | Longest | Garbage, MB/s | A checkpoint, ms |
+|---|---|---|---|---|---|
+| Before | 702 | 58,950 | 70,254 | 6.5 | 30 to 50 |
+| Commits without garbage or threads | 461; 453 | 27,853; 52,003 | 43,844; 68,682 | 1.3 to 3 | 5 to 7 |
+| And no `khugepaged` | 402 | 675 | 1,896 | | 3 |
+
+`peak` had a p99.9 of 26,329 before the last change, and 678 after it.
+
+## Rejected
+
+| Option | Why |
+|---|---|
+| Encode a commit straight into its sectors | Each sector holds the hash of the whole content. Without that, two attempts with one generation are harder to tell apart, and one reused buffer costs as little |
+| `sync.Pool` for that buffer | It keeps one for each CPU, and a base can take megabytes |
+| No huge pages for the heap | They save a fifth of a write's bookkeeping with [many volumes](cheaper-write.md) |
