@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# The settings and the systems that the benchmark scripts share. See docs/internals/guest.md.
+# The settings and the systems that the benchmark scripts share. See bench/README.md.
 
 BENCH_DIRECTORY=$(dirname -- "$(realpath -- "${BASH_SOURCE[0]}")")
 # shellcheck source=bench/loop-disks.sh

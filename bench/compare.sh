@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times systems alternately on rows of rows.txt, each run on a fresh system. It prints medians and
-# ranges, and then each build's ratios beside the targets. docs/internals/guest.md lists the environment variables.
+# ranges, and then each build's ratios beside the targets. bench/README.md lists the environment variables.
 #
 # Usage: compare.sh [qemu] [raw] [[NAME=]BIN_DIRECTORY | NAME=SCRIPT]...
 #   The default is qemu, raw, release 0.4.0 as old, and twindisk=bin. The targets are checked for the last system.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one load on a fresh system, and prints its measures as one line of JSON. It prints nothing
-# if the system has no such load. docs/internals/guest.md lists the environment variables and the measures.
+# if the system has no such load. bench/README.md lists the environment variables and the measures.
 #
 # Usage: measure.sh SYSTEM guest|degraded PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM failure crash|silence|takeover|restart|outage PROFILE [GUEST_FLAG...]

@@ -1,4 +1,4 @@
-# Converts the results of the load generators to the measures that docs/internals/guest.md lists.
+# Converts the results of the load generators to the measures that bench/README.md lists.
 
 # The input of convert_cores holds the cores of each node, and then those of the kernel's threads.
 def convert_cores:

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Benchmarks one profile on a fresh twindisk pair, verifies the copies, and prints the headline
-# figure last. `make bench` calls it. docs/internals/guest.md lists the environment variables.
+# figure last. `make bench` calls it. bench/README.md lists the environment variables.
 set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times each stage of a write by itself: first the floors, and then the product's code. docs/internals/guest.md relates them.
+# Times each stage of a write by itself: first the floors, and then the product's code. bench/README.md relates them.
 #
 # Usage: stages.sh [GO_TEST_FLAG...]
 set -euo pipefail

@@ -11,7 +11,7 @@ completed direct writes and tears no block; the [one-machine campaign](../../doc
 
 ## Fault campaign
 
-Twelve pairs, each on its own two machines, shared a three-member witness. Each pair's [independent checker](../../docs/testing.md#across-machines) ran on a
+Twelve pairs, each on its own two machines, shared a three-member witness. Each pair's [independent checker](../../test/campaign/README.md#across-machines) ran on a
 third machine, over NBD. It used 128 MiB, and added a burst of 10,000 writes every 5 s. Each pair's faults were drawn at random,
 independently of the others'. Achieved rates are averages over the faults of the second table, outages included.
 Volumes were sparse and of 10 GiB, except in four pairs that had 512 MiB of thick, named images.

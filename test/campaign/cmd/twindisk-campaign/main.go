@@ -1,5 +1,5 @@
 // Command twindisk-campaign checks twindisk's promises under load and faults. It exits with
-// 1 after a violation, and with 2 after any other error. See docs/testing.md.
+// 1 after a violation, and with 2 after any other error. See test/campaign/README.md.
 package main
 
 import (
