@@ -60,6 +60,7 @@ type node struct {
 	logger   *slog.Logger
 	frontend *frontend
 	witness  *witness.Client
+	network  *transport.TCPNetwork
 	service  *service
 	// closers run in reverse order. They release what could hinder the next process; its exit releases the rest.
 	closers []func() error
@@ -126,7 +127,7 @@ func (n *node) start(ctx context.Context) error {
 	options.Host = host{n.frontend.vms, space}
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
-	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates}
+	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates, network: n.network}
 	if n.service.pair, err = n.frontend.newPair(options); err != nil {
 		return err
 	}
@@ -302,7 +303,7 @@ func (n *node) listenForPeer() (transport.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.closers = append(n.closers, func() error { network.Close(); return nil })
+	n.network, n.closers = network, append(n.closers, func() error { network.Close(); return nil })
 	return network, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/control/pair"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/transport"
 	"twindisk/internal/serve/attachment"
 )
 
@@ -22,6 +23,7 @@ type service struct {
 	vms          *vmManager
 	certificates *certificateMonitor
 	space        *spaceMonitor
+	network      *transport.TCPNetwork
 }
 
 // runForResult returns the result of body, or the error of ctx if that ends first. body then runs on, so a command uses runCommandForResult.
@@ -90,6 +92,7 @@ func (s *service) collectStatus(ctx context.Context) (admin.Status, error) {
 	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })
 	s.frontend.fillStatus(&status)
 	s.space.fillStatus(&status)
+	status.Warnings = append(status.Warnings, s.network.ListWarnings()...)
 	status.Version = version.Get()
 	return status, err
 }

@@ -149,6 +149,11 @@ func (c *Conn) Flush() bool {
 // GetOutputLength returns the bytes that are queued, and not yet with the kernel.
 func (c *Conn) GetOutputLength() int { return c.output.length }
 
+// GetTCPInfo fails after Close.
+func (c *Conn) GetTCPInfo() (*unix.TCPInfo, error) {
+	return unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+}
+
 // IsCongested reports that the caller should wait for onReady before writing more.
 func (c *Conn) IsCongested() bool { return c.output.length >= CongestionThreshold }
 

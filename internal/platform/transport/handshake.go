@@ -67,7 +67,7 @@ func (n *TCPNetwork) establish(ctx context.Context, tcp *net.TCPConn, exchange f
 	if err != nil {
 		return nil, err
 	}
-	return &tcpConnection{fd: fd, handshake: h}, nil
+	return &tcpConnection{fd: fd, handshake: h, loss: &n.loss}, nil
 }
 
 func (h *handshake) runClient(config *tls.Config, local hello) error {

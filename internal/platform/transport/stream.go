@@ -16,7 +16,8 @@ import (
 // tcpConnection is the Connection of a TCPNetwork.
 type tcpConnection struct {
 	handshake
-	fd int
+	fd   int
+	loss *lossMeter
 }
 
 // Open implements Connection. executor must be an *eventloop.Loop.
@@ -26,6 +27,7 @@ func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream
 		panic(fmt.Sprintf("transport: executor has type %T, expected *eventloop.Loop", executor))
 	}
 	conn := socket.Open(loop, c.fd, onReady)
+	c.loss.watchConnection(loop, conn, segmentCounts{})
 	if c.session == nil {
 		return conn
 	}

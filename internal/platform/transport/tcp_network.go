@@ -50,6 +50,7 @@ type TCPNetwork struct {
 	listener *net.TCPListener
 	dialer   *dialer.Dialer
 	pending  connlimit.Set
+	loss     lossMeter
 	// rejectionLog keeps a connection flood from becoming a log flood.
 	rejectionLog rate.Sometimes
 
