@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Incarnations and the lease](incarnations.md) left four ways to old data or two writers. Each now has a scenario in `test/simulation/lost_state_test.go`
+[Incarnations and the lease](incarnations.md) left four ways to old data or two writers. Each now has a scenario in `test/simulation/restore_lost_state_test.go`
 or `internal/membership/instance_test.go`, which fails with its fault point.
 
 | Case | Cause |

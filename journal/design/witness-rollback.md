@@ -7,7 +7,7 @@ restored to term t. Y reads its own record there, excludes X, and serves old dat
 
 `TestRandomFaults` now restores a backup and isolates nodes in one run of five. With the rules below disabled, 5 of seeds 1 to 5,000
 failed (two stale reads, two lost writes, one pair that never recovered), and so did all 40 runs of the three scenarios in
-`test/simulation/witness_test.go` that require a refusal. With the rules, none did.
+`test/simulation/one_writer_witness_test.go` that require a refusal. With the rules, none did.
 
 ## What cannot be done
 

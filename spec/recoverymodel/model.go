@@ -85,7 +85,7 @@ const (
 	UnrelatedRecords   = "two listed nodes have different open records"
 )
 
-// The outcomes that docs/guarantees.md states as assumptions.
+// The outcomes that docs/reference/guarantees.md states as assumptions.
 const (
 	LimitDamageUnderOpenRecord = "limit: a media fault under an open record, and no listed intact copy"
 	LimitUnflushedWrite        = "limit: a restore of a sole node loses an unflushed write"
