@@ -78,7 +78,7 @@ func printRates(cmd *cobra.Command, volumes []metrics.VolumeRates, isRepeated bo
 		}
 	}
 	if len(volumes) == 0 {
-		_, err := fmt.Fprintln(output, "This node serves no volume. Only the primary has statistics.")
+		_, err := fmt.Fprintln(output, "This node serves no volume. Each node has the statistics of its own clients.")
 		return err
 	}
 	table := newTableWriter(cmd)

@@ -1,7 +1,7 @@
 # Wiring tokens into the daemon
 
 [Tokens](tokens.md) and [forwarding](forwarding.md) need a store in the log of format 5, and front ends that use them. The daemon has both.
-VMs still follow the role: a demotion fences the node's clients, and a secondary has no export, so nothing is forwarded and no VM migrates.
+This page describes the first step, in which VMs still followed the role. [Clients across role changes](role-changes.md) has the rest.
 
 ## The parts
 
@@ -74,13 +74,3 @@ No test is known to fail, but the whole suite has not run on one commit.
 1. Run the whole suite.
 2. Confirm or undo the two cases of [L51](../bugs/L51-restore-vm-over-changed-volume.md) that became assumptions.
 3. Try AppArmor ([S260](../bugs/S260-confined-qemu-lacks-vmstate-socket.md)), and fix L261.
-
-## Remaining steps for forwarding and migration
-
-1. Keep each volume's server, `Router` and sockets across a role change. Set `ClientsFollowRole` and call `FenceClients` only for hooks without `features per-vm`. Give the `Router` a full pool, `io_hold_timeout` and `Supervisor.AreGuestsSuspended`, and a way to fail its requests when the daemon stops.
-2. Give the secondary its volumes' names, sizes, serial numbers and limits from the primary, for example in the heartbeat's reply, so that it needs no disk.
-3. Let a demoted volume end its requests without waiting for a hung disk. The `Router` waits for them.
-4. Implement `holder.Host` with the hooks, and let it replace `pair.Host.SetQuorum`. The primary must count a secondary's progress notices too.
-5. Admit a destination only if its source has a D-Bus connection. Otherwise the migration completes without `Load`, and the VM is killed.
-6. Delete `attachment.Registry`. Three of its jobs then need a new home: a vhost-user reconnection must never get a new token, even after an orderly close or with an emptied run directory; a vhost-user client that is no hypervisor needs fencing for each volume; and the fenced processes and owners of 0.4.0 must be imported.
-7. Drop a deleted volume's URIs from the record, and measure T12 and T17.

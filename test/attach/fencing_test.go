@@ -26,7 +26,7 @@ func (f fixture) reconfigureSecondary(configure func(*config.Node)) {
 // failOverAndBack writes pattern while node b is the primary.
 func (f fixture) failOverAndBack(isPlanned bool, pattern int) {
 	if isPlanned {
-		f.RunCommand(nodeA, 0, "switchover")
+		f.RunCommand(nodeA, 0, "switchover", "--restart-vms")
 	} else {
 		f.reconfigureSecondary(pairtest.SetModerateTimeouts)
 		defer f.reconfigureSecondary(pairtest.DelayTakeover)
@@ -36,7 +36,7 @@ func (f fixture) failOverAndBack(isPlanned bool, pattern int) {
 	}
 	require.Equal(f.t, nodeB, f.AwaitInSync())
 	f.writePattern(nodeB, pattern)
-	f.RunCommand(nodeB, 0, "switchover")
+	f.RunCommand(nodeB, 0, "switchover", "--restart-vms")
 	require.Equal(f.t, nodeA, f.AwaitInSync())
 }
 

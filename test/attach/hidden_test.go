@@ -44,9 +44,7 @@ func TestHiddenProcessesWriteOnlyWithACurrentURI(t *testing.T) {
 	}
 	exportName := f.attachVolume()
 	require.NoError(t, tryWrite(exportName))
-	f.MakePrimary(nodeB)
-	f.writePattern(nodeB, 7)
-	f.MakePrimary(nodeA)
+	f.failOverAndBack(true, 7)
 	require.Error(t, tryWrite(exportName))
 	require.Error(t, tryWrite("vm00"))
 	f.requirePattern(nodeA, 7)

@@ -204,6 +204,7 @@ var pairFaults = map[string]func(p *pair){
 	"promote-beside-serving-peer": promoteBesideServingPeer,
 	"isolate-long-timeout":        isolateWithLongTimeout,
 	"switchover":                  (*pair).switchOver,
+	"move-role":                   moveRoleRepeatedly,
 	"kill-clients":                killClients,
 	"cancel-switchover":           cancelSwitchover,
 	"cancel-verify":               cancelVerify,
@@ -261,6 +262,9 @@ func (p *pair) runFault(kind string) time.Duration {
 		return 0
 	}
 	p.logger.Info("=== " + kind)
+	if p.options.secondaryDiskFault.Kind == "" {
+		p.placeGuests()
+	}
 	inject := func() {
 		p.startBurstSometimes()
 		if fault := p.options.secondaryDiskFault; fault.Kind != "" {

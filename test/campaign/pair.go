@@ -200,12 +200,14 @@ func (p *pair) insertProxies(configPath string) (*node, error) {
 	}, config.Save(configPath, settings)
 }
 
+// usesVhost alternates, because a vhost-user client makes its volume read-only for NBD clients.
+func usesVhost(volume string) bool { return (volume[len(volume)-1]-'0')%2 == 0 }
+
 func (p *pair) listEndpoints(volume string) (endpoints []history.Endpoint) {
 	for _, server := range p.nodes {
 		nbd := client.NodeTarget(client.NBD, server.config.RunDirectory, volume)
 		writers := []client.Target{nbd, nbd}
-		// A vhost-user client makes its volume read-only for NBD clients, so the volumes alternate.
-		if lastDigit := volume[len(volume)-1] - '0'; lastDigit%2 == 0 {
+		if usesVhost(volume) {
 			writers = []client.Target{client.NodeTarget(client.VhostUser, server.config.RunDirectory, volume)}
 		}
 		for _, target := range writers {

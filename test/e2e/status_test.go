@@ -78,10 +78,9 @@ func TestStatusNamesFullDisk(t *testing.T) {
 	runForEachRole(t, func(t *testing.T, p *pair, faulty, healthy *node) {
 		faulty.fillDisk()
 		data := pairtest.GenerateData(1, 8*mib)
-		_ = p.a.openNBD("vm00").tryWrite(0, data) // It fails if the primary is the full node.
-		p.AwaitDegraded(healthy.id)
-		d := healthy.openNBD("vm00")
+		d := p.a.openNBD("vm00")
 		d.writeAndFlush(0, data)
+		p.AwaitDegraded(healthy.id)
 		faulty.waitForFirstProblem("this node's disk is full")
 		healthy.waitForFirstProblem("node " + faulty.id.String() + "'s disk is full")
 		// The guest frees the space, although the file system of the faulty node stays full.

@@ -116,9 +116,8 @@ func TestDiskFillsUp(t *testing.T) {
 		},
 		"primary": func(t *testing.T, p *pair, d disk) {
 			p.a.fillDisk()
-			require.Error(t, d.tryWrite(newOffset, newData))
+			d.writeAndFlush(newOffset, newData)
 			p.b.waitUntilServing()
-			p.b.openNBD("vm01").writeAndFlush(newOffset, newData)
 			requireAlert(t, p, p.b, p.a)
 			p.a.freeDisk()
 		},

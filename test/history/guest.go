@@ -65,6 +65,8 @@ type Guest struct {
 
 	mutex    sync.Mutex
 	sessions map[*guestSession]bool
+	// uris holds, by node, the export name of `volume attach` that its NBD writers try first.
+	uris map[string]string
 	// lastProgress is zero while the guest is paused.
 	lastProgress time.Time
 }
@@ -72,7 +74,10 @@ type Guest struct {
 // StartGuest starts the load.
 func StartGuest(checker *Checker, options GuestOptions) *Guest {
 	ctx, cancel := context.WithCancel(context.Background())
-	guest := &Guest{options: options, checker: checker, cancel: cancel, sessions: map[*guestSession]bool{}, lastProgress: time.Now()}
+	guest := &Guest{
+		options: options, checker: checker, cancel: cancel, lastProgress: time.Now(),
+		sessions: map[*guestSession]bool{}, uris: map[string]string{},
+	}
 	for _, endpoint := range options.Endpoints {
 		if endpoint.Node == options.Endpoints[0].Node && !endpoint.ReadOnly {
 			guest.writerCount++
@@ -101,7 +106,7 @@ func (g *Guest) runEndpoint(ctx context.Context, endpoint Endpoint, random *rand
 			// As QEMU does, most vhost-user sessions resume their requests after a restart.
 			options.ReconnectTimeout = []time.Duration{0, 2 * time.Second, abandonTimeout}[random.IntN(3)]
 		}
-		if disk, err := client.Open(endpoint.Target, options); err == nil {
+		if disk, err := g.openDisk(endpoint, options); err == nil {
 			session := newGuestSession(g, endpoint, disk, options.ReconnectTimeout > 0, random.Uint64())
 			g.goroutines.Go(func() { session.run(ctx) })
 			<-session.replaced
@@ -112,6 +117,54 @@ func (g *Guest) runEndpoint(ctx context.Context, endpoint Endpoint, random *rand
 			time.Sleep(slowConnectInterval)
 		}
 	}
+}
+
+// UseURI makes the NBD writers of node present exportName, for as long as that works.
+func (g *Guest) UseURI(node, exportName string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.uris[node] = exportName
+}
+
+func (g *Guest) openDisk(endpoint Endpoint, options client.Options) (*client.Disk, error) {
+	target := endpoint.Target
+	g.mutex.Lock()
+	target.Export = g.uris[endpoint.Node]
+	g.mutex.Unlock()
+	if target.Export != "" && target.Protocol == client.NBD && !endpoint.ReadOnly {
+		if disk, err := client.Open(target, options); err == nil {
+			return disk, nil
+		}
+	}
+	return client.Open(endpoint.Target, options)
+}
+
+// WatchWriters returns a function that fails if a session that now writes has since lost a request or its connection.
+func (g *Guest) WatchWriters() func() error {
+	failureCounts := map[*guestSession]int64{}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for session := range g.sessions {
+		if session.isWriting.Load() && !g.checker.IsFenced(session.record) && session.disk.Err() == nil {
+			failureCounts[session] = session.failureCount.Load()
+		}
+	}
+	return func() error {
+		for session, count := range failureCounts {
+			if failureCount := session.failureCount.Load() - count; failureCount > 0 {
+				return fmt.Errorf("%d requests of a writer of %s on node %s over %s have failed: %w", failureCount,
+					g.checker.volume, session.endpoint.Node, session.endpoint.Target.Protocol, *session.lastError.Load())
+			}
+		}
+		return nil
+	}
+}
+
+// isStalled reports that the guest runs, and has had no acknowledged update for replaceTimeout.
+func (g *Guest) isStalled() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return !g.lastProgress.IsZero() && time.Since(g.lastProgress) > replaceTimeout
 }
 
 func (g *Guest) setSessionOpen(session *guestSession, isOpen bool) {
@@ -205,28 +258,44 @@ func (g *Guest) Pause(ctx context.Context) error {
 	}
 }
 
-// ReadWorkingSet reads and checks every block that the guest can have written. The guest
-// must be paused, and have an NBD session to a serving node.
+// ReadWorkingSet reads and checks every block that the guest can have written, on whichever node admits a new reader.
+// The guest must be paused.
 func (g *Guest) ReadWorkingSet(ctx context.Context) error {
 	offsets := []int64{ColdOffset}
 	for index := range g.options.Layout.ExtentCount {
 		offsets = append(offsets, g.options.Layout.GetExtentOffset(index))
 	}
-	err := errors.New("no NBD session is open")
-	for len(offsets) > 0 {
-		if ctx.Err() != nil {
-			return fmt.Errorf("read %s at offset %d: %w: %w", g.checker.volume, offsets[0], err, context.Cause(ctx))
-		}
-		session := g.findSession(func(session *guestSession) bool {
-			return session.endpoint.ReadOnly && !g.checker.IsFenced(session.record)
-		})
-		if session != nil {
-			if err = session.readExtent(ctx, offsets[0]); err == nil {
-				offsets = offsets[1:]
-				continue
+	for {
+		var errs []error
+		for _, endpoint := range g.options.Endpoints {
+			if endpoint.ReadOnly {
+				readCount, err := g.readExtents(ctx, endpoint, offsets)
+				if offsets, errs = offsets[readCount:], append(errs, err); err == nil {
+					return nil
+				}
 			}
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("read %s at offset %d: %w", g.checker.volume, offsets[0], errors.Join(errs...))
 		}
 		time.Sleep(connectInterval)
 	}
-	return nil
+}
+
+func (g *Guest) readExtents(ctx context.Context, endpoint Endpoint, offsets []int64) (readCount int, err error) {
+	disk, err := client.Open(endpoint.Target, client.Options{})
+	if err != nil {
+		return 0, err
+	}
+	defer disk.Close()
+	session, payload := g.checker.OpenSession(endpoint.Node), make([]byte, ExtentSize)
+	defer g.checker.CloseSession(session)
+	for index, offset := range offsets {
+		operation := g.checker.Submit(session, Request{Op: client.OpRead, Offset: offset, Length: ExtentSize}, nil)
+		err := disk.Read(ctx, offset, payload)
+		if g.checker.Complete(operation, err == nil, payload); err != nil {
+			return index, err
+		}
+	}
+	return len(offsets), nil
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/tools/guest/client"
 )
 
@@ -38,6 +40,10 @@ type guestSession struct {
 	markReplaced func()
 
 	outstandingCount, completedCount, burstLength atomic.Int64
+	// isWriting means that the latest update was acknowledged, and isRefused that the export is read-only.
+	isWriting, isRefused atomic.Bool
+	failureCount         atomic.Int64
+	lastError            atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// mutated holds the outstanding writes whose buffers are being changed.
@@ -81,7 +87,8 @@ func (s *guestSession) submitUntilDone(ctx context.Context) {
 	var credit float64
 	var completedCount, countAtFence int64
 	var isReplaced bool
-	lastTick, lastCompletion, lastUnfenced := time.Now(), time.Now(), time.Now()
+	openedAt := time.Now()
+	lastTick, lastCompletion, lastUnfenced := openedAt, openedAt, openedAt
 	for range ticker.C {
 		now, isFenced, isIdle := time.Now(), s.guest.checker.IsFenced(s.record), s.outstandingCount.Load() == 0
 		if count := s.completedCount.Load(); count != completedCount || isIdle {
@@ -95,7 +102,14 @@ func (s *guestSession) submitUntilDone(ctx context.Context) {
 			s.reconnects && stall > abandonTimeout || isReplaced && isIdle && !isFenced {
 			return
 		}
-		if isFenced || s.endpoint.Target.Protocol == client.NBD && stall > replaceTimeout {
+		// A read-only export never becomes writable, and a reader may keep the volume from the other node's writers.
+		if s.isRefused.Load() && now.Sub(openedAt) > slowConnectInterval ||
+			s.endpoint.ReadOnly && isIdle && now.Sub(openedAt) > replaceTimeout && s.guest.isStalled() {
+			return
+		}
+		// A reader may go on beside the other node's writers.
+		if isFenced && !s.endpoint.ReadOnly && !s.isRefused.Load() ||
+			s.endpoint.Target.Protocol == client.NBD && stall > replaceTimeout {
 			isReplaced = true
 			s.markReplaced()
 		}
@@ -168,8 +182,15 @@ func (s *guestSession) completeRequest(operation *Operation, sent *client.Reques
 		s.setMutated(sent, false)
 	}
 	s.guest.checker.Complete(operation, sent.Err == nil, sent.Data)
+	if operation.isUpdate() {
+		s.isWriting.Store(sent.Err == nil)
+	}
 	switch {
-	case sent.Err != nil || !operation.isUpdate():
+	case sent.Err != nil:
+		s.isRefused.Store(errors.Is(sent.Err, unix.EPERM) || s.isRefused.Load())
+		s.lastError.Store(new(sent.Err))
+		s.failureCount.Add(1)
+	case !operation.isUpdate():
 	case operation.Offset == ColdOffset:
 		s.guest.isColdWritten.Store(true)
 	default:
@@ -182,14 +203,6 @@ func (s *guestSession) completeRequest(operation *Operation, sent *client.Reques
 	}
 	s.completedCount.Add(1)
 	s.outstandingCount.Add(-1)
-}
-
-func (s *guestSession) readExtent(ctx context.Context, offset int64) error {
-	payload := make([]byte, ExtentSize)
-	operation := s.guest.checker.Submit(s.record, Request{Op: client.OpRead, Offset: offset, Length: ExtentSize}, nil)
-	err := s.disk.Read(ctx, offset, payload)
-	s.guest.checker.Complete(operation, err == nil, payload)
-	return err
 }
 
 func (s *guestSession) setMutated(write *client.Request, isMutated bool) {

@@ -1,6 +1,7 @@
 package qemuvm_test
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,9 +12,9 @@ import (
 	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/logtest"
-	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/vhostuser"
+	"twindisk/test/granttest"
 	"twindisk/test/qemuvm"
 )
 
@@ -26,6 +27,8 @@ type backend struct {
 	loop   *eventloop.Loop
 	disk   *blocktest.MemoryDevice
 	server *vhostuser.Server
+	volume granttest.Volume
+	term   uint64
 
 	log *logtest.Recorder
 }
@@ -48,9 +51,15 @@ func startBackend(t *testing.T) *backend {
 // listen starts a new server, and clears the log.
 func (b *backend) listen(term uint64) {
 	b.log = &logtest.Recorder{}
-	registry := attachment.Open(attachment.Options{Name: "vm00", Term: term, Volatile: store.RunDirectory{Path: filepath.Dir(b.socket)}, Logger: b.log.NewLogger()})
+	if term != b.term {
+		b.volume.Fence()
+	}
+	b.term = term
 	server, err := vhostuser.Listen(vhostuser.Options{
-		Path: b.socket, Loop: b.loop, Device: b.disk, Serial: "vm00", Registry: registry,
+		Path: b.socket, Loop: b.loop, Device: b.disk, Serial: "vm00",
+		AcquireGrant: func(_ context.Context, _ attachment.Client, isBoot bool) (vhostuser.Grant, error) {
+			return b.volume.Acquire(b.disk, isBoot)
+		},
 		Logger: b.log.NewLogger(),
 	})
 	require.NoError(b.t, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/test/granttest"
 	"twindisk/test/qemuvm"
 )
 
@@ -86,10 +87,10 @@ func TestStaleVMIsRefusedAfterReset(t *testing.T) {
 	submitted := b.disk.GetStatistics().Submitted
 
 	b.listen(2)
-	b.waitForLog("attached before the last failover", 2)
+	b.waitForLog("message 32: "+granttest.ErrFenced.Error(), 2)
 	// A reset makes QEMU discard the in-flight region with its stamp.
 	staleVM.RunMonitorCommand("system_reset")
-	b.waitForLog("neither read the configuration nor owns the volume", 2)
+	b.waitForLog("message 31: "+granttest.ErrFenced.Error(), 2)
 	require.Equal(t, submitted, b.disk.GetStatistics().Submitted)
 	staleVM.Kill()
 

@@ -2,6 +2,7 @@ package volumes_test
 
 import (
 	"encoding/json"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -51,7 +52,9 @@ func TestLimitsSurviveFailoverAndRestart(t *testing.T) {
 	require.Equal(t, expected, volumes[0].Limits)
 	require.Zero(t, volumes[1].Limits)
 	require.Contains(t, string(p.RunCommand(primary.Peer(), 0, "volume", "list")), "20 MiB/s, burst 5s")
-	require.Contains(t, string(p.RunCommand(primary.Peer(), 0, "top", "--interval", "100ms")), "serves no volume")
+	p.WaitUntil("the secondary applies the limits to its own clients", func() bool {
+		return strings.Contains(string(p.RunCommand(primary.Peer(), 0, "top", "--interval", "100ms")), "20 MiB/s, burst 5s")
+	})
 }
 
 func TestLimitAppliesToAttachedGuest(t *testing.T) {

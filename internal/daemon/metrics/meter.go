@@ -1,7 +1,6 @@
 package metrics
 
 import (
-	"sync/atomic"
 	"time"
 
 	"twindisk/internal/base/block"
@@ -14,13 +13,9 @@ import (
 // loop, and its times are those at which the loop's turns start, so they need no atomic operation and no clock.
 type Meter struct {
 	device     *throttle.Device
-	writeCount *atomic.Uint64
 	loop       *eventloop.Loop
 	statistics admin.VolumeStatistics
 }
-
-// SetWriteCount makes each write and zeroing raise writeCount before it is submitted. It must precede the first request.
-func (m *Meter) SetWriteCount(writeCount *atomic.Uint64) { m.writeCount = writeCount }
 
 // Size implements block.Device. Any goroutine may call it.
 func (m *Meter) Size() int64 { return m.device.Size() }
@@ -36,9 +31,6 @@ func (m *Meter) Admit(request *block.Request) bool {
 // Submit implements block.Device.
 func (m *Meter) Submit(request *block.Request) {
 	request.StartTime = ^request.StartTime
-	if m.writeCount != nil && (request.Op == block.OpWrite || request.Op == block.OpZero) {
-		m.writeCount.Add(1)
-	}
 	m.device.Submit(request)
 }
 

@@ -7,12 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/export"
+	"twindisk/internal/control/pair"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/metrics"
 	"twindisk/internal/mirror/divergence"
-	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/congestion"
 	"twindisk/internal/serve/fdstore"
@@ -26,7 +27,6 @@ type frontend struct {
 	config   *config.Node
 	polling  *pollingSelector
 	logger   *slog.Logger
-	volatile store.VolatileStore
 	tokens   tokens
 	vmState  *vmstate.Server
 	nbd      *nbd.Server
@@ -51,8 +51,8 @@ type frontend struct {
 	isSuspended bool
 }
 
-func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
-	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, servers: map[string]*volumeServer{}}
+func openFrontend(settings *config.Node, polling *pollingSelector, logger *slog.Logger) (f *frontend, err error) {
+	f = &frontend{config: settings, polling: polling, logger: logger, servers: map[string]*volumeServer{}}
 	f.vms = newVMManager(settings, &f.tokens, logger)
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
@@ -65,8 +65,19 @@ func openFrontend(settings *config.Node, polling *pollingSelector, volatile stor
 	return f, nil
 }
 
+// start returns the pair of options, which has yet to be started. The peer may announce its volumes from now on.
+func (f *frontend) start(options pair.Options) (*pair.Pair, error) {
+	f.applyMutex.Lock()
+	defer f.applyMutex.Unlock()
+	created, err := f.newPair(options)
+	if err == nil {
+		err = f.listenForVMState()
+	}
+	f.isSuspended = err != nil
+	return created, err
+}
+
 // findServer returns the server of the volume with name, if a client may attach to it now.
-// Only the importer may attach to a volume whose import is unfinished, and to no other.
 func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -75,12 +86,8 @@ func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, erro
 		return nil, f.describeRoleLocked()
 	case f.servers[name] == nil:
 		return nil, nbd.UnknownExportError(fmt.Sprintf("volume %.60q does not exist", name))
-	case !isImporter && f.isImportingLocked(name):
-		return nil, fmt.Errorf("the import of volume %s is unfinished", name)
-	case isImporter && !f.isImportingLocked(name):
-		return nil, fmt.Errorf("volume %s has no unfinished import", name)
 	}
-	return f.servers[name], nil
+	return f.servers[name], f.servers[name].checkImportLocked(isImporter)
 }
 
 // checkPrimary fails unless this node has the volumes' backends.
@@ -102,11 +109,6 @@ func (f *frontend) describeRoleLocked() error {
 
 func (f *frontend) isImportingLocked(name string) bool {
 	return f.servers[name].volume.IsImporting
-}
-
-// loadRegistry returns the attachments of a volume without a server, such as an offline one, whose VM outlasts a daemon restart.
-func (f *frontend) loadRegistry(name string) *attachment.Registry {
-	return attachment.Load(attachment.Options{Name: name, Volatile: f.volatile, Logger: f.logger.With("volume", name)})
 }
 
 // ReportDivergences implements pair.Frontend.
@@ -136,18 +138,18 @@ func (f *frontend) fillStatus(status *admin.Status) {
 			volume.VhostSocket = f.config.VhostSocketPath(volume.QualifiedName)
 		}
 		if server := f.servers[volume.Name]; server != nil {
-			volume.Attached = server.isAttached()
 			if server.vhost == nil {
 				status.AddVMProblem(fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
 			} else if server.vhost.HasDeadDisk() {
 				status.AddVMProblem(fmt.Sprintf("the VM of volume %s has lost its disk, because its QEMU has reconnected without a handshake: stop that process, and start the VM again", volume.Name))
 			}
-		} else if f.exports.PromotionTerm != 0 && volume.ReadySize > 0 {
-			registry := f.loadRegistry(volume.Name)
-			volume.Attached = registry.IsAttached()
-			registry.Close()
 		}
 	}
+	f.tokens.call(func(*task.Task) {
+		for index, volume := range status.Volumes {
+			status.Volumes[index].Attached = f.tokens.checkUnused(volume.Name, f.servers[volume.Name]) != nil
+		}
+	})
 }
 
 // suspend precedes a shutdown. VMs keep their unfinished requests for the next process.

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
@@ -12,10 +14,13 @@ import (
 	"twindisk/internal/serve/vmhistory"
 )
 
+// abandonDelay lets a connection that has ended already find its grant, so that the close counts as its detachment.
+const abandonDelay = time.Second
+
 // identifyVhostClient counts only a hypervisor as a VM. Another program may stand for several in turn.
 func identifyVhostClient(client attachment.Client) holder.Identity {
 	if !client.IsHypervisor {
-		return holder.Identity{Kind: holder.PlainTool}
+		return holder.Identity{Kind: holder.ReconnectingTool, Process: holder.Process(client.Process)}
 	}
 	return holder.Identity{
 		Kind: holder.VM, Process: holder.Process(client.Process), VMName: client.VMName, IsIncoming: client.IsIncoming,
@@ -26,8 +31,8 @@ func identifyNBDClient(client attachment.Client) holder.Identity {
 	switch {
 	case client.NeedsURI:
 		return holder.Identity{Kind: holder.Unidentified}
-	case client.Reconnects && !client.IsHypervisor:
-		return holder.Identity{Kind: holder.ReconnectingTool, Process: holder.Process(client.Process)}
+	case !client.Reconnects && !client.IsVM():
+		return holder.Identity{Kind: holder.PlainTool}
 	default:
 		return identifyVhostClient(client)
 	}
@@ -35,118 +40,137 @@ func identifyNBDClient(client attachment.Client) holder.Identity {
 
 // grant is one connection's holder.Session, for a front end's goroutine. It implements vhostuser.Grant.
 type grant struct {
-	tokens   *tokens
+	server   *volumeServer
 	identity holder.Identity
 	session  *holder.Session
 	device   block.Device
-	// needsLoad means that a restored client must have shown its save IDs.
-	needsLoad bool
-	// connection is nil on NBD.
-	connection *vmhistory.Connection
+	history  *vmhistory.Connection
+	// ctx ends when the server closes, or the client is fenced.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
-// acquireGrant uses uri unless that is zero.
-func (s *volumeServer) acquireGrant(ctx context.Context, identity holder.Identity, uri block.Token) (*grant, error) {
-	isRestoreAllowed := s.allowsRestore.Swap(false)
-	identity.IsIncoming = identity.IsIncoming && !isRestoreAllowed
-	g, done := &grant{tokens: s.tokens, identity: identity, needsLoad: !isRestoreAllowed}, make(chan error, 1)
+// checkClient applies the rules that need no token.
+func (s *volumeServer) checkClient(client attachment.Client) error {
+	if client.IsHypervisor && s.isNameReused && !client.UsesQualifiedName {
+		return fmt.Errorf("a deleted volume was also called %s, so a VM must attach this one as %s", s.name, s.qualifiedName)
+	}
+	return nil
+}
+
+// acquireGrant fills in the volume of target. The end of ctx abandons the wait for the primary.
+func (s *volumeServer) acquireGrant(
+	ctx context.Context, client attachment.Client, identity holder.Identity, target holder.Target,
+) (*grant, error) {
+	target.VolumeID, target.Name, target.IsExclusive = s.id, s.name, client.UsesQualifiedName
+	if target.Access != holder.ResumeVhost {
+		target.IsRestoreAllowed = s.allowsRestore.Swap(false)
+	}
+	g, done := &grant{server: s, identity: identity}, make(chan error, 1)
+	g.ctx, g.cancel = context.WithCancelCause(s.ctx)
 	go func() {
-		done <- s.tokens.run(context.Background(), func(t *task.Task) (err error) {
-			s.tokens.refreshProcesses(s.id)
-			// A migration would complete without Load, and leave the VM without its disk.
-			if identity.IsIncoming && !s.tokens.registry.IsKnown(identity.Process) && !s.vmState.HasClient(identity.Process.PID) {
-				return holder.ErrNotLoaded
-			}
-			if uri.IsZero() {
-				g.session, err = s.tokens.registry.Attach(t, identity, s.id)
-			} else {
-				g.session, err = s.tokens.registry.AttachURI(s.id, uri)
-			}
-			if err == nil {
-				g.device = g.session.NewDevice(s.loop, s.device)
-			}
-			return err
-		})
+		done <- s.tokens.run(context.Background(), func(t *task.Task) error { return g.attach(t, target) })
 	}()
+	var err error
 	select {
-	case err := <-done:
-		if err != nil {
-			return nil, err
-		}
-		return g, nil
+	case err = <-done:
 	case <-ctx.Done():
-		go func() {
-			if <-done == nil {
-				g.Close(false)
-			}
-		}()
-		return nil, context.Cause(ctx)
+		select {
+		case err = <-done:
+		case <-time.After(abandonDelay):
+			go func() {
+				if <-done == nil {
+					g.Close(false)
+				}
+			}()
+			return nil, context.Cause(ctx)
+		}
 	}
-}
-
-func (s *volumeServer) acquireVhostGrant(ctx context.Context, client attachment.Client) (vhostuser.Grant, error) {
-	g, err := s.acquireGrant(ctx, identifyVhostClient(client), block.Token{})
 	if err != nil {
-		return nil, err
+		g.cancel(nil)
+		return nil, fmt.Errorf("volume %s: %w", s.qualifiedName, err)
 	}
-	if !g.session.IsWritable() {
-		g.Close(true)
-		return nil, block.ErrFenced
+	access := vmhistory.VhostUser
+	if target.Access.UsesNBD() {
+		access = map[bool]vmhistory.Access{true: vmhistory.NBDWriter, false: vmhistory.NBDReader}[g.IsWritable()]
 	}
-	g.needsLoad = g.needsLoad && (client.IsHypervisor || client.PID == 0)
-	g.connection = s.recordConnection(client, vmhistory.VhostUser)
+	if g.history = s.vms.history.Connect(client, s.qualifiedName, access); client.IsHypervisor {
+		s.vms.hooks.RequestChecks()
+	}
 	return g, nil
 }
 
-// recordConnection follows the admission of client.
-func (s *volumeServer) recordConnection(client attachment.Client, access vmhistory.Access) *vmhistory.Connection {
-	if client.IsHypervisor {
-		defer s.vms.hooks.RequestChecks()
+func (g *grant) attach(t *task.Task, target holder.Target) (err error) {
+	s, registry, process := g.server, g.server.tokens.registry, g.identity.Process
+	s.tokens.refreshProcesses(s.id)
+	// A migration would complete without Load, and leave the VM without its disk.
+	if g.identity.IsIncoming && !target.IsRestoreAllowed && !registry.IsKnown(process) && !s.vmState.HasClient(process.PID) {
+		return holder.ErrNotLoaded
 	}
-	return s.vms.history.Connect(client, attachment.FormatQualifiedName(s.name, s.id), access)
+	if g.session, err = registry.Attach(t, g.identity, target); err != nil {
+		return err
+	}
+	if !s.addGrant() {
+		g.session.Close(false)
+		return errors.New("the volume is no longer served")
+	}
+	g.session.OnLost = func() { g.cancel(holder.ErrStale) }
+	g.device = g.session.NewDevice(s.loop, s.device)
+	return nil
 }
 
-func (s *volumeServer) releaseVhostGrant(client attachment.Client) {
-	s.vms.history.RecordDetachment(client.Process, attachment.FormatQualifiedName(s.name, s.id))
-	s.tokens.call(func(*task.Task) { s.tokens.registry.Detach(holder.Process(client.Process), s.id) })
+func (s *volumeServer) acquireVhostGrant(ctx context.Context, client attachment.Client, isBoot bool) (vhostuser.Grant, error) {
+	target := holder.Target{Access: holder.ResumeVhost}
+	if isBoot {
+		target.Access = holder.BootVhost
+	}
+	return s.acquireGrant(ctx, client, identifyVhostClient(client), target)
 }
 
-func (g *grant) GetDevice() block.Device { return g.device }
+func (g *grant) GetDevice() block.Device     { return g.device }
+func (g *grant) IsWritable() bool            { return g.session.IsWritable() }
+func (g *grant) GetContext() context.Context { return g.ctx }
 
-// Claim uses isRestored for a VM whose -incoming the node cannot see.
-func (g *grant) Claim(ctx context.Context, isRestored bool) (int64, error) {
-	savedSize, err := runForResult(ctx, g.tokens.pair, func(t *task.Task) (int64, error) {
+func (g *grant) GetStamp() (stamp block.Token) {
+	g.server.tokens.call(func(*task.Task) { stamp = g.session.GetStamp() })
+	return stamp
+}
+
+func (g *grant) CheckStamp(stamp block.Token) error {
+	return g.server.tokens.run(context.Background(), func(*task.Task) error { return g.session.CheckStamp(stamp) })
+}
+
+func (g *grant) StartQueue(ctx context.Context, queueIndex int, position uint16) (int64, error) {
+	savedSize, err := runForResult(ctx, g.server.tokens.pair, func(t *task.Task) (int64, error) {
 		if g.identity.Kind == holder.VM {
-			if err := g.tokens.registry.Claim(t, g.identity.Process); err != nil {
+			if err := g.server.tokens.registry.Claim(t, g.identity.Process); err != nil {
 				return 0, err
 			}
 		}
-		savedSize := g.session.TakeSavedSize()
-		if isRestored && g.needsLoad && savedSize == 0 {
-			g.session.Fence(holder.ErrNotLoaded)
-			return 0, holder.ErrNotLoaded
-		}
-		g.session.SetQueuesRunning(true)
-		return savedSize, nil
+		return g.session.TakeSavedSize(), g.session.StartQueue(queueIndex, position)
 	})
 	if err == nil {
-		g.connection.SetRunning(true)
+		g.history.SetRunning(true)
 	}
 	return savedSize, err
 }
 
-func (g *grant) RecordQueuesStopped() {
-	g.connection.SetRunning(false)
-	g.tokens.call(func(*task.Task) { g.session.SetQueuesRunning(false) })
+func (g *grant) RecordQueuesStopped(positions []uint16) {
+	g.history.SetRunning(false)
+	g.server.tokens.call(func(*task.Task) { g.session.RecordQueuesStopped(positions) })
 }
 
 func (g *grant) RecordGuestSize(size int64) {
-	g.tokens.call(func(*task.Task) { g.session.RecordGuestSize(size) })
+	g.server.tokens.call(func(*task.Task) { g.session.RecordGuestSize(size) })
 }
 
 func (g *grant) Close(hasDetached bool) {
-	g.connection.Close(hasDetached)
-	g.tokens.call(func(*task.Task) { g.session.Close(hasDetached) })
+	g.history.Close(hasDetached)
+	g.server.tokens.call(func(*task.Task) {
+		g.session.Close(hasDetached)
+		g.server.removeGrant()
+	})
+	g.cancel(nil)
 }
 
 func (s *service) AttachVolume(ctx context.Context, name string) (string, error) {
@@ -166,7 +190,7 @@ func (s *service) AllowRestore(_ context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if server.registry.GetOwnerPID() != 0 {
+	if _, isOwned := s.frontend.tokens.findOwner(server.id, name); isOwned {
 		return fmt.Errorf("volume %s is attached to a VM: stop that first", name)
 	}
 	server.allowsRestore.Store(true)

@@ -1,18 +1,17 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
-	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/serve/access"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/nbd"
-	"twindisk/internal/serve/vmhistory"
 )
 
 // nbdTarget is the export that a client has named.
@@ -28,6 +27,9 @@ type nbdTarget struct {
 
 // ListNames implements nbd.Exports.
 func (f *frontend) ListNames(userID int) []string {
+	if f.checkPrimary() != nil {
+		return nil
+	}
 	f.mutex.Lock()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.servers)), f.isImportingLocked)
 	f.mutex.Unlock()
@@ -56,7 +58,6 @@ func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err erro
 	requestedName, t.snapshotName, t.isSnapshot = strings.Cut(request.Name, admin.SnapshotSeparator)
 	requestedName, isImporter := strings.CutSuffix(requestedName, admin.ImportExportSuffix)
 	t.volumeName, t.client.UsesQualifiedName = attachment.ParseName(requestedName)
-	t.client.IsRestored = request.IsRestored
 	if request.HasAllocationContext && !isImporter {
 		t.client.AssumeHypervisor()
 	}
@@ -67,10 +68,11 @@ func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err erro
 		return t, err
 	}
 	// Only release 0.4.0 has made such a process the owner, and its VM runs on. A failed import cannot be resumed.
-	if t.client.NeedsURI && (isImporter || t.client.PID != 0 && t.client.PID == t.server.registry.GetOwnerPID()) {
-		t.client.NeedsURI = false
+	if t.client.NeedsURI {
+		owner, isOwned := f.tokens.findOwner(t.server.id, t.volumeName)
+		t.client.NeedsURI = !isImporter && (!isOwned || t.client.PID == 0 || owner.Process.PID != t.client.PID)
 	}
-	if t.client.UsesQualifiedName && requestedName != t.server.registry.GetQualifiedName() {
+	if t.client.UsesQualifiedName && requestedName != t.server.qualifiedName {
 		return t, nbd.UnknownExportError(fmt.Sprintf("volume %.70q does not exist: another volume now has its name", requestedName))
 	}
 	return t, nil
@@ -85,31 +87,34 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	if t.isSnapshot {
 		return f.openSnapshot(t, request.IsQuery)
 	}
-	var uri block.Token
+	var target holder.Target
+	if request.IsRestored {
+		target.Access = holder.RestoreNBD
+	}
 	if t.token != "" {
-		if err := uri.UnmarshalText([]byte(t.token)); err != nil || uri.IsZero() {
+		if err := target.URI.UnmarshalText([]byte(t.token)); err != nil || target.URI.IsZero() {
 			return nbd.Export{}, holder.ErrUnknownURI
 		}
-		t.client = attachment.Client{Process: t.client.Process} // Its token alone decides.
+		if t.client.NeedsURI || !t.client.IsHypervisor {
+			t.client = attachment.Client{Process: t.client.Process} // Its token alone decides.
+		}
 	}
-	opened, err := t.server.openNBD(t.client, uri, request.IsQuery)
+	f.mutex.Lock()
+	vhost := t.server.vhost
+	f.mutex.Unlock()
+	if vhost != nil {
+		vhost.WaitForEndingConnection()
+	}
+	opened, err := t.server.openNBD(t.client, target, request.IsQuery)
+	if errors.Is(err, holder.ErrSecondary) {
+		err = fmt.Errorf("node %s is the secondary: %w", f.config.Node, holder.ErrSecondary)
+	}
 	if err == nil && t.client.IsHypervisor && opened.IsWritable() {
 		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(t.server)
-	}
-	if err == nil && !request.IsQuery {
-		kind, release := vmhistory.NBDReader, opened.Release
-		if opened.IsWritable() {
-			kind = vmhistory.NBDWriter
-		}
-		connection := t.server.recordConnection(t.client, kind)
-		opened.Release = func(hasDetached bool) {
-			connection.Close(hasDetached)
-			release(hasDetached)
-		}
 	}
 	return opened, err
 }
 
 func formatNBDStorePrefix(server *volumeServer) string {
-	return server.registry.GetQualifiedName() + "/nbd/"
+	return server.qualifiedName + "/nbd/"
 }

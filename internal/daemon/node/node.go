@@ -128,10 +128,7 @@ func (n *node) start(ctx context.Context) error {
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
 	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates, network: n.network}
-	if n.service.pair, err = n.frontend.newPair(options); err != nil {
-		return err
-	}
-	if err := n.frontend.listenForVMState(); err != nil {
+	if n.service.pair, err = n.frontend.start(options); err != nil {
 		return err
 	}
 	n.service.pair.HandleVMCommands(func(command admin.VMCommand) (string, error) {
@@ -282,7 +279,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
 		return options, err
 	}
-	if n.frontend, err = openFrontend(settings, n.polling, options.Volatile, n.logger); err != nil {
+	if n.frontend, err = openFrontend(settings, n.polling, n.logger); err != nil {
 		return options, err
 	}
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)

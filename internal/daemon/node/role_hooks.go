@@ -34,7 +34,7 @@ type roleState struct {
 
 // doVMsFollowRole reports that a demotion fences this node's clients. Any goroutine may call it, and it does not block.
 func (m *vmManager) doVMsFollowRole() bool {
-	return !m.isPerVM.Load()
+	return !m.isPerVM.Load() && len(m.config.OnPromote)+len(m.config.OnDemote) > 0
 }
 
 func (m *vmManager) getRole() roleState {

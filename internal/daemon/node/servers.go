@@ -1,8 +1,8 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/task"
 	"twindisk/internal/control/export"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/congestion"
@@ -45,7 +46,7 @@ func (f *frontend) ApplyExports(set export.Set) {
 		f.vms.setRole(set)
 	}
 	if isNewRole {
-		f.tokens.demote(set.IsSecondary && fencesClients)
+		f.tokens.changeRole(set, fencesClients)
 	}
 	if set.IsStopping || isNewRole && fencesClients {
 		f.closeServers(func(*volumeServer) bool { return true })
@@ -132,15 +133,18 @@ func (f *frontend) serveAnnounced() {
 
 func (f *frontend) serveAnnouncedLocked() {
 	if announced := f.announcement.Load(); announced != nil && f.exports.PromotionTerm == 0 && !f.vms.doVMsFollowRole() {
+		for _, server := range f.servers {
+			if !server.isListed(*announced) {
+				f.tokens.call(func(*task.Task) { f.tokens.registry.RemoveURIs(server.id) })
+			}
+		}
 		f.admitClients(f.updateServers(*announced))
 	}
 }
 
 // updateServers closes the servers of other volumes, and returns the new ones, which have no sockets yet.
 func (f *frontend) updateServers(descriptions []export.Description) (added []*volumeServer) {
-	f.closeServers(func(server *volumeServer) bool {
-		return !slices.ContainsFunc(descriptions, func(described export.Description) bool { return described.ID == server.id })
-	})
+	f.closeServers(func(server *volumeServer) bool { return !server.isListed(descriptions) })
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, description := range descriptions {
@@ -152,6 +156,10 @@ func (f *frontend) updateServers(descriptions []export.Description) (added []*vo
 		}
 	}
 	return added
+}
+
+func (s *volumeServer) isListed(descriptions []export.Description) bool {
+	return slices.ContainsFunc(descriptions, func(described export.Description) bool { return described.ID == s.id })
 }
 
 // closeServers needs applyMutex.
@@ -185,12 +193,12 @@ func (f *frontend) admitClients(servers []*volumeServer) {
 }
 
 func (f *frontend) newServer(volume export.Description) *volumeServer {
-	server := &volumeServer{volume: volume, id: volume.ID, name: volume.Name, recorder: &f.recorder, tokens: &f.tokens, vms: f.vms, vmState: f.vmState}
-	server.registry = attachment.Open(attachment.Options{
-		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
-		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: f.logger.With("volume", volume.Name),
-		KeepsTerm: !f.vms.doVMsFollowRole(),
-	})
+	server := &volumeServer{volume: volume, recorder: &f.recorder, tokens: &f.tokens, vms: f.vms, vmState: f.vmState}
+	server.volumeName = volumeName{
+		id: volume.ID, name: volume.Name, isNameReused: volume.IsNameReused,
+		qualifiedName: attachment.FormatQualifiedName(volume.Name, volume.ID),
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
 	routed := f.tokens.addVolume(volume)
 	server.router, server.loop = routed.router, routed.loop.Executor.(*eventloop.Loop)
 	server.wrapDevice(server.router)
@@ -217,19 +225,21 @@ func (f *frontend) RemoveExport(name string) error {
 	f.applyMutex.Lock()
 	defer f.applyMutex.Unlock()
 	server := f.servers[name]
-	if server == nil {
-		registry := f.loadRegistry(name)
-		defer registry.Close()
-		return registry.CloseForDeletion()
-	}
-	for deadline := time.Now().Add(detachGrace); server.isAttached() && time.Now().Before(deadline); {
-		time.Sleep(detachGrace / 50)
-	}
-	if f.tokens.isUsedByPeer(server.id) {
-		return fmt.Errorf("volume %s is attached to a client of node %s: stop it first", name, f.config.Node.Peer())
-	}
-	if err := server.registry.CloseForDeletion(); err != nil {
-		return err
+	for deadline := time.Now().Add(detachGrace); ; time.Sleep(detachGrace / 50) {
+		err := f.tokens.run(context.Background(), func(*task.Task) error {
+			err := f.tokens.checkUnused(name, server)
+			if err == nil && server != nil {
+				server.cancel()
+				f.tokens.registry.RemoveURIs(server.id)
+			}
+			return err
+		})
+		if err == nil {
+			break
+		}
+		if time.Now().After(deadline) {
+			return err
+		}
 	}
 	f.mutex.Lock()
 	f.exports.Volumes = slices.DeleteFunc(slices.Clone(f.exports.Volumes), func(v export.Volume) bool { return v.Name == name })

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"slices"
+	"fmt"
 
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
@@ -60,7 +60,7 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 		return nil, err
 	}
 	if k.registry.IsNew() {
-		k.registry.ImportVMs(listStartedVMs(f.config.VolatileDirectory()))
+		k.registry.ImportClients(listOldClients(f.config.VolatileDirectory()))
 	}
 	options.Network, options.OnPeerContact = k.endpoint.WrapNetwork(), k.endpoint.RecordPeerContact
 	options.BeginContentChange, options.DoVMsFollowRole = k.beginContentChange, f.vms.doVMsFollowRole
@@ -69,21 +69,43 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 	return k.pair, nil
 }
 
-// listStartedVMs returns the running hypervisors that have used a disk, by the records of package attachment.
-func listStartedVMs(volatileDirectory string) (vms []holder.Identity) {
-	recorded := attachment.ListProcesses(volatileDirectory)
-	pids := slices.Concat(recorded.Started, recorded.StartedVhost, recorded.Detached)
-	slices.Sort(pids)
-	for _, pid := range slices.Compact(pids) {
-		if identity := identifyVM(pid); identity.Kind == holder.VM {
-			vms = append(vms, identity)
+// listOldClients returns the running clients of release 0.4.0.
+func listOldClients(volatileDirectory string) (imports []holder.Import) {
+	for _, record := range attachment.ReadOldRecords(volatileDirectory) {
+		add := func(process attachment.Process, access holder.Access, term uint64) {
+			if !process.IsRunning() {
+				return
+			}
+			client := attachment.IdentifyClient(process.PID)
+			client.AssumeHypervisor()
+			entry := holder.Import{Identity: identifyVhostClient(client), Term: term}
+			entry.Target = holder.Target{VolumeID: record.VolumeID, Name: record.Name, Access: access}
+			if entry.Target.IsExclusive = process == record.Owner.Process; term != 0 && !record.Owner.LacksStamp {
+				entry.Stamp = record.GetStamp()
+			}
+			imports = append(imports, entry)
+		}
+		for _, process := range record.Writers {
+			if process == record.Owner.Process && record.Owner.HasDetached {
+				add(process, holder.OpenNBD, 0)
+			} else {
+				add(process, holder.OpenNBD, record.Generation.Term)
+			}
+		}
+		if !record.Owner.UsesNBD && !record.Owner.HasDetached {
+			add(record.Owner.Process, holder.BootVhost, record.Generation.Term)
+		}
+		for _, process := range record.Fenced {
+			add(process, holder.OpenNBD, 0)
+		}
+		for _, process := range record.FencedVhost {
+			add(process, holder.BootVhost, 0)
 		}
 	}
-	return vms
+	return imports
 }
 
-// refreshProcesses makes the volume's clients count as exited no later than in package attachment.
-// That reads the state of the main thread, while a pidfd waits for all threads.
+// refreshProcesses makes the volume's clients count as exited once their main thread has. A pidfd waits for all threads.
 func (k *tokens) refreshProcesses(volumeID uint64) {
 	for _, process := range k.registry.ListProcesses(volumeID) {
 		k.host.closePIDFD(process)
@@ -129,18 +151,40 @@ func (k *tokens) setExports(exports []forward.Export, descriptions []export.Desc
 	})
 }
 
-func (k *tokens) isUsedByPeer(volumeID uint64) (isUsed bool) {
-	k.call(func(*task.Task) { isUsed = k.endpoint.IsUsedByPeer(volumeID) })
-	return isUsed
+// findOwner returns the client of this node that has a volume for itself.
+func (k *tokens) findOwner(volumeID uint64, name string) (owner holder.Identity, exists bool) {
+	k.call(func(*task.Task) {
+		k.refreshProcesses(volumeID)
+		k.registry.RemoveExitedClients()
+		owner, exists = k.registry.FindOwner(name)
+	})
+	return owner, exists
 }
 
-// demote ends this node's promotion, if it has one.
-func (k *tokens) demote(fencesClients bool) {
+// checkUnused runs on the control loop. server is nil for a volume without one, whose VM may outlast a daemon restart.
+func (k *tokens) checkUnused(name string, server *volumeServer) error {
+	switch owner, isOwned := k.registry.FindOwner(name); {
+	case isOwned && (owner.Process.PID == 0 || attachment.Process(owner.Process).IsRunning()):
+		return fmt.Errorf("volume %s is attached to the VM of process %d: stop it first", name, owner.Process.PID)
+	case server == nil:
+	case server.count > 0:
+		return fmt.Errorf("volume %s is attached: stop its VM or its NBD clients first", name)
+	case k.endpoint.IsUsedByPeer(server.id):
+		return fmt.Errorf("volume %s is attached to a client of the other node: stop that first", name)
+	}
+	return nil
+}
+
+// changeRole ends this node's promotion, if it has one.
+func (k *tokens) changeRole(set export.Set, fencesClients bool) {
 	k.call(func(t *task.Task) {
-		if fencesClients {
+		if set.IsSecondary && fencesClients {
 			k.registry.FenceClients()
 		}
 		k.endpoint.Demote(t)
+		if set.IsSecondary || set.PromotionTerm != 0 {
+			k.registry.ResolveImports(set.PromotionTerm)
+		}
 	})
 }
 

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -8,6 +11,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/export"
 	"twindisk/internal/daemon/config"
@@ -16,20 +20,48 @@ import (
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/drain"
 	"twindisk/internal/serve/forward"
+	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/throttle"
 	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/serve/vmstate"
 )
 
+// volumeName holds the parts of an export.Description that never change.
+type volumeName struct {
+	id                  uint64
+	name, qualifiedName string
+	isNameReused        bool
+}
+
+// grantCount counts the connections of a volume. Only the control loop may use it.
+type grantCount struct {
+	// ctx ends when the server begins to close, and no grant is added from then on.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	count   int
+	changed task.Condition
+}
+
+func (c *grantCount) addGrant() (isAdded bool) {
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.count++
+	return true
+}
+
+func (c *grantCount) removeGrant() {
+	c.count--
+	c.changed.Notify()
+}
+
 // volumeServer serves one volume over both protocols.
 type volumeServer struct {
 	// volume is guarded by the mutex of the frontend.
 	volume export.Description
 	loop   *eventloop.Loop
-	// id and name are those of volume, for any goroutine.
-	id   uint64
-	name string
+	volumeName
 	// backend leads from the volume's token.Gate to replica. Both are nil unless this node is the primary.
 	// The frontend's applyMutex guards them.
 	backend, replica block.Device
@@ -43,8 +75,8 @@ type volumeServer struct {
 	device   *metrics.Meter
 	throttle *throttle.Device
 	recorder *metrics.Recorder
-	registry *attachment.Registry
-	barrier  drain.Barrier
+	grantCount
+	barrier drain.Barrier
 	// snapshotRemovals waits for the requests and the clients of former backends' snapshots.
 	snapshotRemovals sync.WaitGroup
 	// vhost is nil while its sockets cannot be created. It is guarded like volume.
@@ -58,7 +90,6 @@ func (s *volumeServer) wrapDevice(backend block.Device) {
 	s.throttle = throttle.NewDevice(backend, s.loop)
 	s.setLimits(s.volume.Limits)
 	s.device = s.recorder.AddMeter(s.volume.Name, s.loop, s.throttle)
-	s.device.SetWriteCount(s.registry.GetWriteCount())
 }
 
 func (s *volumeServer) setDescription(volume export.Description) {
@@ -72,30 +103,25 @@ func (s *volumeServer) setDescription(volume export.Description) {
 	s.volume = volume
 }
 
-// isAttached includes the other node's clients, if this one is the primary.
-func (s *volumeServer) isAttached() bool {
-	return s.registry.IsAttached() || s.tokens.isUsedByPeer(s.id)
-}
-
 func (s *volumeServer) setLimits(limits admin.Limits) {
 	s.loop.Post(func() { s.throttle.SetLimits(limits) })
 }
 
 // createSockets creates the volume's NBD socket and its vhost-user sockets, or none of them.
 func (s *volumeServer) createSockets(f *frontend, logger *slog.Logger) (err error) {
-	name, qualifiedName := s.volume.Name, s.registry.GetQualifiedName()
+	name, qualifiedName := s.name, s.qualifiedName
 	path := f.config.VhostSocketPath(name)
-	s.registry.ImportFormat1Record(path + ".attachment")
 	options := vhostuser.Options{
 		Path: path, QualifiedPath: f.config.VhostSocketPath(qualifiedName), Loop: s.loop, Device: s.device,
-		Barrier: &s.barrier, Serial: s.volume.Serial, Registry: s.registry, Store: f.connections, Logger: logger,
+		Barrier: &s.barrier, Serial: s.volume.Serial, Name: qualifiedName, Store: f.connections, Logger: logger,
 		CheckUser: func(userID, pid int) error {
 			return f.checkAccess(access.Client{UserID: userID, PID: pid, IsVM: true}, name)
 		},
-		AcquireGrant: s.acquireVhostGrant, ReleaseGrant: s.releaseVhostGrant,
-		CheckReady: func() error {
-			_, err := f.findServer(name, false)
-			return err
+		AcquireGrant: s.acquireVhostGrant,
+		CheckReady: func(client attachment.Client) error {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			return cmp.Or(s.checkImportLocked(false), s.checkClient(client))
 		},
 	}
 	if config.CheckSocketPath(options.QualifiedPath) != nil { // A volume of format 1 may have room only for its plain name.
@@ -116,41 +142,46 @@ func (s *volumeServer) closeNBDSocket() {
 	}
 }
 
-// openNBD takes the token in the export's name, or a zero one.
-func (s *volumeServer) openNBD(client attachment.Client, uri block.Token, isQuery bool) (nbd.Export, error) {
+// checkImportLocked admits only the importer to a volume whose import is unfinished, and that to no other.
+func (s *volumeServer) checkImportLocked(isImporter bool) error {
+	switch {
+	case !isImporter && s.volume.IsImporting:
+		return fmt.Errorf("the import of volume %s is unfinished", s.name)
+	case isImporter && !s.volume.IsImporting:
+		return fmt.Errorf("volume %s has no unfinished import", s.name)
+	}
+	return nil
+}
+
+func (s *volumeServer) openNBD(client attachment.Client, target holder.Target, isQuery bool) (nbd.Export, error) {
 	opened := nbd.Export{Loop: s.loop, Device: s.device, Barrier: &s.barrier, Size: s.device.Size()}
-	if isQuery {
-		isWritable, err := s.registry.QueryNBD(client)
-		opened.IsWritable = func() bool { return isWritable }
+	if client.IsVM() && client.PID == 0 {
+		return opened, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced")
+	}
+	if err := s.checkClient(client); err != nil {
 		return opened, err
 	}
-	session, err := s.registry.ConnectNBD(client)
+	identity := identifyNBDClient(client)
+	if isQuery {
+		target.VolumeID, target.Name = s.id, s.name
+		owner, isOwned := s.tokens.findOwner(s.id, s.name)
+		isWritable := (!isOwned || owner.Process == identity.Process) && !client.NeedsURI
+		opened.IsWritable = func() bool { return isWritable }
+		return opened, s.tokens.run(s.ctx, func(*task.Task) error { return s.tokens.registry.CheckAdmission(identity, target) })
+	}
+	granted, err := s.acquireGrant(s.ctx, client, identity, target)
 	if err != nil {
-		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
+		return opened, err
 	}
-	opened.IsWritable, opened.Context, opened.Release = session.IsGranted, session.GetContext(), session.Close
-	opened.OmitsReadOnlyFlag = client.NeedsURI
-	if !session.IsGranted() && uri.IsZero() {
-		return opened, nil
-	}
-	granted, err := s.acquireGrant(opened.Context, identifyNBDClient(client), uri)
-	if err != nil {
-		session.Close(true)
-		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
-	}
-	opened.ClientDevice = granted.GetDevice()
-	opened.IsWritable = func() bool { return session.IsGranted() && granted.session.IsWritable() }
-	opened.Release = func(hasDetached bool) {
-		granted.Close(hasDetached)
-		session.Close(hasDetached)
-	}
+	opened.IsWritable, opened.Context, opened.Release = granted.IsWritable, granted.ctx, granted.Close
+	opened.ClientDevice, opened.OmitsReadOnlyFlag = granted.device, client.NeedsURI
 	return opened, nil
 }
 
 // close ends every connection, and waits for their requests.
 func (s *volumeServer) close() {
 	s.closeNBDSocket()
-	s.registry.CancelSessions()
+	s.cancel()
 	if s.vhost != nil {
 		s.vhost.Suspend() // The guest must not see the errors of the aborted requests.
 	}
@@ -158,7 +189,7 @@ func (s *volumeServer) close() {
 	if s.vhost != nil {
 		s.vhost.Close()
 	}
-	s.registry.Close()
+	s.tokens.call(func(t *task.Task) { t.WaitUntil(&s.changed, func() bool { return s.count == 0 }) })
 	s.snapshotRemovals.Wait()
 	s.recorder.RemoveMeter(s.device)
 	s.tokens.removeVolume(s.id)

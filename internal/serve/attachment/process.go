@@ -1,3 +1,5 @@
+// Package attachment identifies the process at the other end of a connection, and the volume that it names.
+// Package holder decides what that client may do.
 package attachment
 
 import (
@@ -43,17 +45,6 @@ func (p Process) IsRunning() bool {
 	return err != nil || status.State != "Z" && (p.StartTime == 0 || status.Starttime == p.StartTime)
 }
 
-// isExiting reports that the kernel has begun to end the process, which may take seconds for much memory.
-func (p Process) isExiting() bool {
-	const exitingFlag = 0x4 // PF_EXITING
-	process, err := procfs.NewProc(p.PID)
-	if err != nil {
-		return false
-	}
-	status, err := process.Stat()
-	return err == nil && status.Flags&exitingFlag != 0
-}
-
 // Client is the process at the other end of a connection.
 type Client struct {
 	Process
@@ -67,8 +58,6 @@ type Client struct {
 	Reconnects bool
 	// UsesQualifiedName means that the client has named the volume by FormatQualifiedName.
 	UsesQualifiedName bool
-	// IsRestored means that an earlier daemon has accepted the NBD connection.
-	IsRestored bool
 	// IsIncoming means that the program has QEMU's option to receive a saved state.
 	IsIncoming bool
 	// NeedsURI means that an NBD client negotiates as QEMU does, but that its process is hidden, or may be a proxy.

@@ -52,8 +52,7 @@ func (f *feeder) startQueued() {
 		case op.connection != f.connection && f.startedCount > 0 && !faultpoint.IsActive("overtake-earlier-connection"):
 			return
 		case op.device == nil:
-			op.device = device
-			f.awaitsAdmission = !device.Admit(&op.Request)
+			f.awaitsAdmission = !op.admitTo(device)
 		default:
 			f.startFirst()
 		}
@@ -72,7 +71,7 @@ func (f *feeder) startFirst() {
 		copy(op.Data, op.buffer)
 	}
 	f.startedCount++
-	f.connection, op.Err = op.connection, nil
+	f.connection, op.Err, op.stage = op.connection, nil, started
 	f.gate.Submit(&op.Request)
 }
 

@@ -8,19 +8,32 @@ import (
 	"twindisk/internal/base/cpu"
 )
 
+// deviceStage is an operation's progress on its device.
+type deviceStage uint8
+
+const (
+	awaitingAdmission deviceStage = iota
+	admitted
+	started
+)
+
 // operation is one request on its way to the primary's device. It belongs to one loop at a time.
 type operation struct {
 	// Request is what the device sees.
 	block.Request
 	// device has admitted Request, or is asked to. While it is nil, the payload or the result is in buffer.
 	device block.Device
+	stage  deviceStage
 	// feeder is nil unless it has the operation.
 	feeder *feeder
 
 	// These are set on the client's node. sequence is the order of Submit within the Router.
 	router   *Router
-	original *block.Request
 	sequence uint64
+	// original is nil once another operation repeats the request.
+	original *block.Request
+	// localIndex is the index in Router.local, while device is set.
+	localIndex int
 
 	// These are set on the primary, for a forwarded request.
 	connection *connection
@@ -37,7 +50,20 @@ func (op *operation) bindCallbacks() {
 	}
 }
 
+// admitTo reports whether device has admitted the operation at once.
+func (op *operation) admitTo(device block.Device) bool {
+	op.device, op.stage = device, awaitingAdmission
+	if r := op.router; r != nil {
+		op.localIndex, r.local = len(r.local), append(r.local, op)
+	}
+	if device.Admit(&op.Request) {
+		op.stage = admitted
+	}
+	return op.stage == admitted
+}
+
 func (op *operation) handleAdmit() {
+	op.stage = admitted
 	if op.feeder != nil {
 		op.feeder.handleAdmit()
 		return
@@ -78,6 +104,10 @@ func (op *operation) releaseDevice() {
 	var extents []block.Extent
 	if op.Op == block.OpExtents {
 		extents = slices.Clone(op.Extents)
+	}
+	if r := op.router; r != nil {
+		last := r.local[len(r.local)-1]
+		last.localIndex, r.local[op.localIndex], r.local = op.localIndex, last, r.local[:len(r.local)-1]
 	}
 	op.device.Release(&op.Request)
 	op.device, op.Data, op.Extents = nil, nil, extents

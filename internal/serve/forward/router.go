@@ -23,7 +23,8 @@ const resendDelay = 10 * time.Millisecond
 //
 // On the primary, a request's buffer is the device's own, so nothing is copied. On the other node it comes from the
 // Router's pool. After a role change or block.ErrNotPrimary, the Router drains: it waits for all started requests,
-// and then sends the unanswered ones again, in their original order and ahead of any new one.
+// and then sends the unanswered ones again, in their original order and ahead of any new one. A former primary does
+// not wait for its own device, whose disk may hang.
 type Router struct {
 	executor eventloop.Executor
 	gate     *token.Gate
@@ -42,6 +43,8 @@ type Router struct {
 	unsent fifo.Queue[*operation]
 	// waiting holds the requests that await admission behind a backlog. Their DeviceState is the Router.
 	waiting []*block.Request
+	// local holds the operations that have a device, in no order.
+	local []*operation
 
 	operations eventloop.Recycler[operation]
 	feeder     feeder
@@ -92,15 +95,19 @@ func (r *Router) hasBacklog() bool {
 	return r.isDraining || r.unsent.Len() > 0 || r.feeder.queue.Len() > 0
 }
 
-func (r *Router) admitRequest(request *block.Request) bool {
+func (r *Router) newOperation(request *block.Request) *operation {
 	op := r.operations.Get()
 	op.bindCallbacks()
 	op.router, op.original, request.DeviceState = r, request, op
 	op.Op, op.Offset, op.Length, op.IsAnswered = request.Op, request.Offset, request.Length, request.IsAnswered
 	op.FUA, op.IsBarrier, op.KeepAllocated = request.FUA, request.IsBarrier, request.KeepAllocated
+	return op
+}
+
+func (r *Router) admitRequest(request *block.Request) bool {
+	op := r.newOperation(request)
 	if device := r.gate.GetDevice(); device != nil && r.isLocal {
-		op.device = device
-		isAdmitted := device.Admit(&op.Request)
+		isAdmitted := op.admitTo(device)
 		request.Data = op.Data
 		return isAdmitted
 	}
@@ -126,6 +133,7 @@ func (r *Router) Submit(request *block.Request) {
 			op.Data = request.Data
 		}
 		r.startedCount++
+		op.stage = started
 		r.gate.Submit(&op.Request)
 		return
 	}
@@ -135,18 +143,22 @@ func (r *Router) Submit(request *block.Request) {
 
 // Release implements block.Device.
 func (r *Router) Release(request *block.Request) {
-	switch op, isOperation := request.DeviceState.(*operation); {
-	case !isOperation:
+	if op, isOperation := request.DeviceState.(*operation); isOperation {
+		r.freeOperation(op)
+	} else {
 		r.waiting = slices.DeleteFunc(r.waiting, func(other *block.Request) bool { return other == request })
-	case op.device != nil:
-		op.releaseDevice()
-		r.operations.Put(op)
-	default:
-		r.account.Release(&op.claim)
-		op.buffer = nil
-		r.operations.Put(op)
 	}
 	request.DeviceState, request.Data = nil, nil
+}
+
+func (r *Router) freeOperation(op *operation) {
+	if op.device != nil {
+		op.releaseDevice()
+	} else {
+		r.account.Release(&op.claim)
+		op.buffer = nil
+	}
+	r.operations.Put(op)
 }
 
 // queueOperation moves the data out of the device's buffer, because a former primary needs its whole pool to receive
@@ -162,6 +174,10 @@ func (r *Router) queueOperation(op *operation) {
 }
 
 func (r *Router) handleResult(op *operation) {
+	if op.original == nil {
+		r.freeOperation(op)
+		return
+	}
 	r.startedCount--
 	// A flush also covers the earlier writes that have come back unanswered.
 	isEarlyFlush := op.Op == block.OpFlush && r.unsent.Len() > 0 && r.hasUnsentBefore(op)
@@ -198,7 +214,38 @@ func (r *Router) advanceAfterDelay() {
 
 func (r *Router) setLocal(isLocal bool) {
 	r.isLocal, r.isDraining, r.isDelayed = isLocal, true, false
+	if !isLocal && !faultpoint.IsActive("wait-for-disk-after-demotion") {
+		r.leaveDevice()
+	}
 	r.advance()
+}
+
+// leaveDevice takes the requests back from the device of a former primary. A started one can no longer reach the
+// peer, and this node's replica is compared before it counts again. So the new primary may execute it at once.
+func (r *Router) leaveDevice() {
+	var unadmitted []*block.Request
+	for _, op := range slices.Clone(r.local) {
+		switch request := op.original; {
+		case request == nil:
+		case op.stage == started:
+			repeated := r.newOperation(request)
+			repeated.sequence, repeated.Token, repeated.buffer = op.sequence, op.Token, slices.Clone(request.Data)
+			request.Data, op.original = repeated.buffer, nil
+			r.startedCount--
+			r.unsent.Push(repeated)
+		case op.stage == awaitingAdmission && op.feeder == nil:
+			unadmitted = append(unadmitted, request)
+		}
+	}
+	// Each cancellation may admit one of the others.
+	for _, request := range unadmitted {
+		if op := request.DeviceState.(*operation); op.stage == awaitingAdmission {
+			r.freeOperation(op)
+			r.waiting, request.DeviceState = slices.Insert(r.waiting, 0, request), r
+		}
+	}
+	r.feeder.awaitsAdmission = false
+	r.feeder.startQueued()
 }
 
 // advance ends a drain, starts the unsent operations, and then admits the waiting requests.

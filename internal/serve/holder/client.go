@@ -2,7 +2,9 @@
 // them in the run directory, and lets a VM run only while its tokens are known to be current.
 //
 //	client.go      a client, and its state on each volume
-//	registry.go    attaches and detaches clients
+//	registry.go    the node's clients, and its calls of the primary
+//	attach.go      which connection gets which token
+//	import.go      the clients of release 0.4.0
 //	transfer.go    saves, loads and claims
 //	session.go     a connection's block.Device, which adds the token to each request
 //	record.go      the run directory
@@ -15,7 +17,9 @@ package holder
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/serve/token"
 )
@@ -34,7 +38,8 @@ type Kind string
 const (
 	// VM needs its volumes for itself, and is killed if it loses one. It is known by its Process.
 	VM Kind = "vm"
-	// ReconnectingTool may reconnect without telling its user. It is known by its Process.
+	// ReconnectingTool may reconnect without telling its user. It is known by its Process. All vhost-user clients
+	// outside the daemon's PID namespace share the zero Process, and are told apart by their stamps.
 	ReconnectingTool Kind = "reconnecting-tool"
 	// PlainTool ends with its connection.
 	PlainTool Kind = "plain-tool"
@@ -73,14 +78,35 @@ const (
 	// loaded and saved have a save ID, and claim the volume before their next request.
 	loaded
 	saved
+	// detached has closed the volume, but may reconnect. It can claim the volume until another client writes.
+	detached
+	// imported has had the volume under a release without tokens, and awaits one.
+	imported
 )
 
 type grant struct {
 	token.Grant
 	State grantState `json:"state"`
-	// OpenCount counts the connections that have not ended by request. A reconnection counts too, because it looks
-	// like a second connection beside one that has yet to reconnect.
-	OpenCount int `json:"open_count"`
+	// Name is the volume's, which a later volume may have too.
+	Name    string `json:"name,omitzero"`
+	UsesNBD bool   `json:"uses_nbd,omitzero"`
+	// IsExclusive means that no other client shares the token. That holds for each VM.
+	IsExclusive bool `json:"is_exclusive,omitzero"`
+	// OpenCount counts the NBD connections that have not ended by request. A reconnection counts too, because it
+	// looks like a second connection beside one that has yet to reconnect.
+	OpenCount int `json:"open_count,omitzero"`
+	// Stamp is in the in-flight region of a vhost-user client, if it has one.
+	Stamp block.Token `json:"stamp,omitzero"`
+	// DetachID is the save ID that a detached grant proposes.
+	DetachID token.SaveID `json:"detach_id,omitzero"`
+	// IsRestoreAllowed lets a standby grant start without a Load.
+	IsRestoreAllowed bool `json:"is_restore_allowed,omitzero"`
+	// StopIndexes has the positions of the first vhost-user queues at their latest stop. A queue that starts at any
+	// other than that or 0 has been restored, which only AcceptsAnyIndex permits.
+	StopIndexes     []uint16 `json:"stop_indexes,omitzero"`
+	AcceptsAnyIndex bool     `json:"accepts_any_index,omitzero"`
+	// ImportedTerm is the promotion in which an imported client had the volume.
+	ImportedTerm uint64 `json:"imported_term,omitzero"`
 	// GuestSize is the capacity in bytes that the guest knows, or 0 if that is the volume's.
 	GuestSize int64 `json:"guest_size,omitzero"`
 	// HasRunningQueue lasts from the start of a vhost-user queue until all have stopped in order, also across
@@ -90,14 +116,23 @@ type grant struct {
 	// sharedState is State for the volume's loop.
 	sharedState atomic.Uint32
 	// changeCount tells whether a heartbeat's verdict concerns the present State.
-	changeCount  int
-	sessionCount int
+	changeCount int
+	sessions    []*Session
+	// disconnectedAt is when the latest session ended, or the daemon started.
+	disconnectedAt time.Duration
+	// isOpening means that a call for the token is under way, in another state than opening.
+	isOpening bool
 }
 
 func (g *grant) setState(state grantState) {
 	g.State = state
 	g.changeCount++
 	g.sharedState.Store(uint32(state))
+	for _, session := range g.sessions {
+		if state == lost && g.IsExclusive && session.OnLost != nil {
+			session.OnLost()
+		}
+	}
 }
 
 type killStage uint8
@@ -143,11 +178,15 @@ func (c *client) mustBeKilled() bool { return c.isLostVM() && c.kill != killed }
 // getUsage returns "" for a grant that the primary need not know.
 func (c *client) getUsage(g *grant) token.Usage {
 	switch {
-	case g.State == opening && (c.Kind == ReconnectingTool || c.Kind == PlainTool):
+	case (g.State == opening || g.State == imported) && !g.IsExclusive && c.Kind != uri:
 		return token.Joining
-	case g.State == opening || c.mustBeKilled(): // A lost VM keeps its other volumes for as long as it can run.
+	case g.State == opening || g.State == imported || g.isOpening:
 		return token.Pending
-	case g.State == held && c.Kind == uri && g.sessionCount == 0:
+	case c.mustBeKilled(): // A lost VM keeps its other volumes for as long as it can run.
+		return token.Pending
+	case g.State == detached:
+		return token.Detached
+	case g.State == held && c.Kind == uri && len(g.sessions) == 0:
 		return token.Idle
 	case g.State == held:
 		return token.Active

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -25,11 +24,13 @@ const (
 
 // The errors of a Registry, besides those of package block and *token.Refusal.
 var (
-	ErrSecondary  = errors.New("the secondary serves only migration destinations and URIs of `volume attach`")
+	ErrSecondary  = errors.New("a secondary serves only its earlier clients, migration destinations and URIs of `volume attach`")
 	ErrUnknownURI = errors.New("the URI's attachment has ended: restart the client with one from `volume attach`")
-	ErrNoRoom     = errors.New("this node has too many clients")
-	errDemoted    = errors.New("this node is no longer the primary")
-	errExited     = errors.New("the client has exited")
+	ErrStale      = fmt.Errorf("%w, and must be restarted: it attached before the last failover, or before another "+
+		"client took the volume", block.ErrFenced)
+	ErrNoRoom  = errors.New("this node has too many clients")
+	errDemoted = errors.New("this node is no longer the primary")
+	errExited  = errors.New("the client has exited")
 )
 
 // Primary reaches the primary, whichever node that is.
@@ -63,6 +64,8 @@ type Registry struct {
 	region  region
 	clients []*client
 	vms     vmList
+	// changed is notified when an imported grant leaves that state.
+	changed task.Condition
 }
 
 // Open returns the clients that earlier daemons of this boot have recorded. It blocks.
@@ -81,22 +84,10 @@ func Open(options Options) (*Registry, error) {
 		c.Grants = slices.DeleteFunc(c.Grants, func(g *grant) bool { return g.State == opening })
 		for _, g := range c.Grants {
 			g.setState(g.State)
+			g.disconnectedAt = options.Scheduler.Now()
 		}
 	}
 	return r, nil
-}
-
-// IsNew reports that no daemon of this boot has called ImportVMs or had a client.
-func (r *Registry) IsNew() bool { return r.region.getLength() == 0 }
-
-// ImportVMs adds the VMs that a release without tokens has admitted. It precedes any other change.
-// Each gets its tokens when it reconnects, and needs no Load even if it was once restored.
-func (r *Registry) ImportVMs(vms []Identity) {
-	for _, vm := range vms {
-		vm.IsIncoming = false
-		r.clients = append(r.clients, &client{Identity: vm})
-	}
-	r.storeRecord()
 }
 
 // storeRecord must precede each call or reply that depends on a change.
@@ -120,9 +111,6 @@ func (r *Registry) admitClient(identity Identity) (*client, error) {
 	if len(identity.VMName) > maxNameLength {
 		return nil, fmt.Errorf("the VM's name has %d bytes, and the limit is %d", len(identity.VMName), maxNameLength)
 	}
-	if !r.options.Primary.IsPrimary() && !identity.IsIncoming && identity.Kind != uri {
-		return nil, ErrSecondary
-	}
 	if !r.hasRoom() {
 		return nil, ErrNoRoom
 	}
@@ -139,114 +127,6 @@ func (r *Registry) drawID() (id block.Token) {
 		panic(fmt.Sprintf("holder: Options.Random has failed: %v", err))
 	}
 	return id
-}
-
-// Attach precedes a connection's first request. A client that reconnects continues with its token, and needs no
-// primary. A VM fails if another one has the volume. A tool then gets a session that only reads.
-func (r *Registry) Attach(t *task.Task, identity Identity, volumeID uint64) (*Session, error) {
-	if identity.Kind == Unidentified && !faultpoint.IsActive("unidentified-client-writes") {
-		if !r.options.Primary.IsPrimary() {
-			return nil, ErrSecondary
-		}
-		reader := &grant{Grant: token.Grant{VolumeID: volumeID}}
-		reader.setState(refused)
-		return r.newSession(&client{Identity: identity}, reader), nil
-	}
-	c, err := r.admitClient(identity)
-	if err != nil {
-		return nil, err
-	}
-	c.callLock.Lock(t)
-	defer c.callLock.Unlock()
-	if c.isLostVM() {
-		return nil, fmt.Errorf("process %d: %w", c.Process.PID, block.ErrFenced)
-	}
-	g := c.findGrant(volumeID)
-	if g == nil || g.State == lost && faultpoint.IsActive("lost-tool-gets-new-token") {
-		if g, err = r.addGrant(t, c, volumeID); err != nil {
-			return nil, err
-		}
-	}
-	if c.Kind == PlainTool {
-		c, g = r.mergePlainTool(c, g)
-	}
-	return r.newSession(c, g), nil
-}
-
-// mergePlainTool returns an earlier tool with the same grant if there is one, so that connections need no room.
-func (r *Registry) mergePlainTool(c *client, g *grant) (*client, *grant) {
-	for _, other := range r.clients {
-		shared := other.findGrant(g.VolumeID)
-		isConnectedTool := other.Kind == PlainTool && shared != nil && shared.sessionCount > 0
-		if isConnectedTool && shared.State == g.State && (g.State == refused || shared.Token == g.Token) {
-			r.removeGrant(c, g)
-			return other, shared
-		}
-	}
-	return c, g
-}
-
-// Detach ends the attachment of a VM that has closed the volume while it had no Session.
-func (r *Registry) Detach(process Process, volumeID uint64) {
-	if c := r.findClient(process); c != nil && c.findGrant(volumeID) != nil {
-		r.newSession(c, c.findGrant(volumeID)).Close(true)
-	}
-}
-
-// ListProcesses returns the known processes of the volume's clients.
-func (r *Registry) ListProcesses(volumeID uint64) (processes []Process) {
-	for _, c := range r.clients {
-		if c.hasProcess() && c.findGrant(volumeID) != nil {
-			processes = append(processes, c.Process)
-		}
-	}
-	return processes
-}
-
-func (r *Registry) addGrant(t *task.Task, c *client, volumeID uint64) (*grant, error) {
-	g := &grant{Grant: token.Grant{VolumeID: volumeID, Token: r.drawID()}}
-	c.Grants = append(c.Grants, g)
-	err := ErrNoRoom
-	if r.hasRoom() {
-		r.storeRecord()
-		err = r.openGrant(t, c, g)
-	}
-	if err != nil {
-		r.removeGrant(c, g)
-		return nil, err
-	}
-	r.storeRecord()
-	return g, nil
-}
-
-func (r *Registry) openGrant(t *task.Task, c *client, g *grant) error {
-	if c.IsIncoming {
-		// The primary must know this process before the source exits, or it would restart the VM.
-		_, err := r.callPrimary(t, c, token.Register, nil)
-		g.setState(standby)
-		return err
-	}
-	if c.Kind == VM && faultpoint.IsActive("token-at-first-request") {
-		g.setState(saved)
-		return nil
-	}
-	op := token.OpenTool
-	switch c.Kind {
-	case VM:
-		op = token.OpenVM
-	case uri:
-		op = token.OpenURI
-	}
-	granted, err := r.callPrimary(t, c, op, []token.Grant{g.Grant})
-	switch {
-	case err == nil:
-		g.Token = granted[0].Token
-		r.holdGrants(c, g)
-	case op == token.OpenTool && (isRefusal(err) || errors.Is(err, block.ErrUnavailable)): // Reads may still work.
-		g.setState(refused)
-		return nil
-	}
-	return err
 }
 
 func isRefusal(err error) bool { return errors.As(err, new(*token.Refusal)) }
@@ -268,6 +148,7 @@ func (r *Registry) loseGrant(c *client, g *grant, reason error) {
 	r.options.Logger.Warn("a client has lost its attachment",
 		"kind", c.Kind, "pid", c.Process.PID, "vm", c.VMName, "volume_id", g.VolumeID, "reason", reason)
 	g.setState(lost)
+	r.changed.Notify()
 	switch c.Kind {
 	case VM:
 		setStates(c.Grants, lost)
@@ -287,35 +168,10 @@ func (r *Registry) removeGrant(c *client, removed *grant) {
 // FenceClients ends every attachment of this node, for clients that may not follow a role change.
 func (r *Registry) FenceClients() {
 	for _, c := range slices.Clone(r.clients) {
-		for _, g := range c.listGrants(held, standby, loaded, saved) {
+		for _, g := range c.listGrants(held, standby, loaded, saved, imported) {
 			r.loseGrant(c, g, errDemoted)
 		}
 	}
-}
-
-// CreateURI returns a token with which any client of this node may write to the volume, until a VM, a later URI or
-// a tool of the other node replaces it, or this node reboots.
-func (r *Registry) CreateURI(t *task.Task, volumeID uint64) (block.Token, error) {
-	c, err := r.admitClient(Identity{Kind: uri})
-	if err != nil {
-		return block.Token{}, err
-	}
-	g, err := r.addGrant(t, c, volumeID)
-	if err != nil {
-		return block.Token{}, err
-	}
-	return g.Token, nil
-}
-
-// AttachURI is Attach for a client that presents a result of CreateURI.
-func (r *Registry) AttachURI(volumeID uint64, presented block.Token) (*Session, error) {
-	for _, c := range r.clients {
-		g := c.findGrant(volumeID)
-		if c.Kind == uri && g != nil && g.State == held && subtle.ConstantTimeCompare(g.Token[:], presented[:]) == 1 {
-			return r.newSession(c, g), nil
-		}
-	}
-	return nil, ErrUnknownURI
 }
 
 // AdmitSnapshotReader keeps a client that reconnects from continuing its copy with a later snapshot of the same
@@ -347,10 +203,11 @@ func (r *Registry) AdmitSnapshotReader(identity Identity, exportName, snapshotID
 	return nil
 }
 
-func (r *Registry) removeExitedClients() {
+// RemoveExitedClients ends the attachments of processes that have exited. Each call of the primary does so too.
+func (r *Registry) RemoveExitedClients() {
 	count := len(r.clients)
 	r.clients = slices.DeleteFunc(r.clients, func(c *client) bool {
-		c.isRemoved = c.hasProcess() && !r.options.Host.IsRunning(c.Process)
+		c.isRemoved = c.hasProcess() && c.Process.PID != 0 && !r.options.Host.IsRunning(c.Process)
 		if c.isRemoved {
 			r.vms.recordChange(c.VMName)
 		}
@@ -362,13 +219,17 @@ func (r *Registry) removeExitedClients() {
 }
 
 func (r *Registry) buildReport() (report token.Report) {
-	r.removeExitedClients()
+	r.RemoveExitedClients()
 	var vmNames []string
 	for _, c := range r.clients {
 		vmNames = append(vmNames, c.VMName)
 		for _, g := range c.Grants {
+			r.expireGrant(c, g)
 			if usage := c.getUsage(g); usage != "" {
 				reported := token.ReportedGrant{Grant: g.Grant, Usage: usage, VMName: c.VMName}
+				if usage == token.Detached {
+					reported.SaveID = g.DetachID
+				}
 				report.Grants = append(report.Grants, reported)
 			}
 		}

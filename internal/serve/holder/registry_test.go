@@ -2,6 +2,7 @@ package holder
 
 import (
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"math"
 	"strings"
@@ -68,7 +69,11 @@ func (f *fixture) runTask(body func(t *task.Task) error) (err error) {
 
 func (f *fixture) attach(identity Identity, volumeID uint64) (session *Session, err error) {
 	err = f.runTask(func(t *task.Task) (err error) {
-		session, err = f.Attach(t, identity, volumeID)
+		target := Target{VolumeID: volumeID, Name: fmt.Sprint(volumeID)}
+		if identity.Kind == VM {
+			target.Access = BootVhost
+		}
+		session, err = f.Attach(t, identity, target)
 		return err
 	})
 	return session, err
@@ -111,7 +116,7 @@ func TestGrantEndsWithTheLastOrderlyClose(t *testing.T) {
 	f.requireAttachment(t, source, 1).Close(false)
 	require.Len(t, f.buildReport().Grants, 1)
 	f.requireAttachment(t, source, 1).Close(true)
-	require.Empty(t, f.buildReport().Grants)
+	require.Equal(t, token.Detached, f.buildReport().Grants[0].Usage)
 
 	// The tool's first connection may still reconnect.
 	f.requireAttachment(t, tool, 1).Close(false)
@@ -121,8 +126,8 @@ func TestGrantEndsWithTheLastOrderlyClose(t *testing.T) {
 	f.requireAttachment(t, Identity{Kind: PlainTool}, 4)
 	f.restartDaemon(t)
 	report := f.buildReport()
-	require.Len(t, report.Grants, 1)
-	require.EqualValues(t, 1, report.Grants[0].VolumeID)
+	require.Len(t, report.Grants, 2)
+	require.Equal(t, []any{uint64(1), token.Active}, []any{report.Grants[1].VolumeID, report.Grants[1].Usage})
 }
 
 func TestSavedStateIsSmallAndOutlivesTheDaemon(t *testing.T) {
@@ -148,11 +153,12 @@ func TestLoadNeedsTheSameVolumes(t *testing.T) {
 	require.NoError(t, f.prepareTransfer(destination))
 	const saveID = `"save_id":"0123456789abcdef0123456789abcdef"`
 	for data, expected := range map[string]string{
-		``:                                     "parse the VM's saved state",
-		`{"version":2}`:                        "has version 2, expected 1",
-		`{"version":1}`:                        "saved with 0 volumes, and now has 1",
-		`{"version":1,"volumes":[{"id":2}]}`:   "not saved with volume 0000000000000001",
-		`{"volumes":[{"id":1,"save_id":"0"}]}`: "expected 32 hexadecimal digits",
+		``:                                   "parse the VM's saved state",
+		`{"version":2}`:                      "has version 2, expected 1",
+		`{"version":1}`:                      "not saved with volume 0000000000000001",
+		`{"version":1,"volumes":[{"id":2}]}`: "not saved with volume 0000000000000001",
+		`{"version":1,"volumes":[{"id":1},{"id":2}]}`: "saved with 2 volumes, and now has 1 of them",
+		`{"volumes":[{"id":1,"save_id":"0"}]}`:        "expected 32 hexadecimal digits",
 	} {
 		require.ErrorContains(t, f.load(destination, []byte(data)), expected)
 	}

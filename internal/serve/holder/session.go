@@ -8,20 +8,53 @@ import (
 	"twindisk/internal/base/task"
 )
 
+// maxCheckedQueueCount bounds the record.
+const maxCheckedQueueCount = 64
+
 // Session is one connection of a client to a volume.
 type Session struct {
+	// OnLost, unless it is nil, runs when a client that had the volume for itself is fenced. It must not block.
+	OnLost func()
+
 	registry *Registry
 	client   *client
 	grant    *grant
+	access   Access
 }
 
-func (r *Registry) newSession(c *client, g *grant) *Session {
-	g.sessionCount++
-	if c.Kind == ReconnectingTool {
+func (r *Registry) newSession(c *client, g *grant, target Target) *Session {
+	s := &Session{registry: r, client: c, grant: g, access: target.Access}
+	g.sessions = append(g.sessions, s)
+	if g.HasRunningQueue { // QEMU then derives each position from guest memory.
+		g.AcceptsAnyIndex = true
+	}
+	if c.hasProcess() && target.Access == OpenNBD {
 		g.OpenCount++
+	}
+	if c.hasProcess() {
 		r.storeRecord()
 	}
-	return &Session{registry: r, client: c, grant: g}
+	return s
+}
+
+// GetStamp returns the value for a new in-flight region.
+func (s *Session) GetStamp() block.Token {
+	if s.grant.Stamp.IsZero() {
+		s.grant.Stamp = s.registry.drawID()
+		s.registry.storeRecord()
+	}
+	return s.grant.Stamp
+}
+
+// CheckStamp refuses the in-flight region of an earlier VM that ran in the client's process. A hypervisor is one VM.
+func (s *Session) CheckStamp(stamp block.Token) error {
+	if s.client.Kind == VM || stamp == s.GetStamp() {
+		return nil
+	}
+	if s.access == BootVhost { // It was taken for a new VM.
+		s.Fence(ErrStale)
+	}
+	return ErrStale
 }
 
 // IsWritable reports that the client has the token, or may still claim it. Any goroutine may call it.
@@ -50,26 +83,51 @@ func (s *Session) RecordGuestSize(size int64) {
 	}
 }
 
-// SetQueuesRunning precedes the start of a vhost-user queue, and follows the orderly stop of the last one.
-func (s *Session) SetQueuesRunning(isRunning bool) {
-	if s.grant.HasRunningQueue != isRunning {
-		s.grant.HasRunningQueue = isRunning
+// StartQueue follows Registry.Claim, and precedes the first start of a vhost-user queue since all have stopped.
+// It fences a VM whose position shows that it has been restored without a Load.
+func (s *Session) StartQueue(queueIndex int, position uint16) error {
+	g := s.grant
+	isExpected := position == 0 || g.AcceptsAnyIndex || queueIndex >= maxCheckedQueueCount && g.StopIndexes != nil ||
+		queueIndex < len(g.StopIndexes) && g.StopIndexes[queueIndex] == position
+	if !isExpected && (s.client.Kind == VM || s.client.Process.PID == 0) {
+		s.Fence(ErrNotLoaded)
+		return ErrNotLoaded
+	}
+	if !g.HasRunningQueue {
+		g.HasRunningQueue = true
 		s.registry.storeRecord()
 	}
+	return nil
 }
 
-// Close follows the connection's last request. hasDetached means that the client has ended the connection by request,
-// and so does not reconnect. Otherwise its attachment lasts until its process exits.
+// RecordQueuesStopped follows the orderly stop of the last vhost-user queue, with the position of each.
+func (s *Session) RecordQueuesStopped(positions []uint16) {
+	g := s.grant
+	g.HasRunningQueue, g.AcceptsAnyIndex = false, false
+	g.StopIndexes = positions[:min(len(positions), maxCheckedQueueCount)]
+	s.registry.storeRecord()
+}
+
+// Close follows the connection's last request. hasDetached means that the client has ended the connection by request.
+// Otherwise its attachment lasts until its process exits.
 func (s *Session) Close(hasDetached bool) {
-	c, g := s.client, s.grant
-	g.sessionCount--
-	if hasDetached && c.Kind == ReconnectingTool {
+	r, c, g := s.registry, s.client, s.grant
+	g.sessions = slices.DeleteFunc(g.sessions, func(other *Session) bool { return other == s })
+	g.disconnectedAt = r.options.Scheduler.Now()
+	if hasDetached && c.hasProcess() && g.OpenCount > 0 {
 		g.OpenCount--
-		s.registry.storeRecord()
+		r.storeRecord()
 	}
-	isUnused := hasDetached && g.sessionCount == 0 && g.OpenCount == 0
-	if c.Kind == PlainTool && g.sessionCount == 0 || c.hasProcess() && isUnused && !c.isLostVM() {
-		s.registry.removeGrant(c, g)
+	hasWritten, mayReconnect := g.State == held || g.State == saved, !g.UsesNBD || g.OpenCount > 0
+	switch {
+	case len(g.sessions) > 0:
+	case c.Kind == PlainTool:
+		r.removeGrant(c, g)
+	case !hasDetached || !c.hasProcess() || c.isLostVM():
+	case hasWritten && mayReconnect && g.IsExclusive:
+		r.detachGrant(g)
+	case g.OpenCount == 0 || !hasWritten && g.State != lost:
+		r.removeGrant(c, g)
 	}
 }
 
@@ -91,7 +149,7 @@ type Device struct {
 
 // NewDevice returns the session's view of backend, which leads to the volume's Router, and runs on executor.
 func (s *Session) NewDevice(executor eventloop.Executor, backend block.Device) *Device {
-	isTool := s.client.Kind != VM && s.client.Kind != uri
+	isTool := !s.grant.IsExclusive && s.client.Kind != uri
 	return &Device{
 		backend: backend, grant: s.grant, token: s.grant.Token, isTool: isTool, executor: executor, session: s,
 	}

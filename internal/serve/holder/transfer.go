@@ -95,7 +95,7 @@ func (r *Registry) logStep(c *client, step string, startTime time.Duration) {
 func (r *Registry) Save(process Process) ([]byte, error) {
 	state := savedState{Version: savedStateVersion}
 	if c := r.findClient(process); c != nil {
-		for _, g := range c.Grants {
+		for _, g := range c.listUsedGrants() {
 			if g.State != saved || g.SaveID.IsZero() {
 				return nil, fmt.Errorf("volume %016x of process %d has no save ID", g.VolumeID, process.PID)
 			}
@@ -117,9 +117,9 @@ func (r *Registry) Load(t *task.Task, identity Identity, data []byte) error {
 	}
 	c.callLock.Lock(t)
 	defer c.callLock.Unlock()
-	grants, startTime := slices.Clone(c.Grants), r.options.Scheduler.Now()
+	grants, startTime := c.listUsedGrants(), r.options.Scheduler.Now()
 	proofs, err := parseSavedState(data, grants)
-	if err == nil && len(grants) > 0 {
+	if err == nil && len(proofs) > 0 {
 		_, err = r.callPrimary(t, c, token.Load, proofs)
 	}
 	switch {
@@ -128,18 +128,25 @@ func (r *Registry) Load(t *task.Task, identity Identity, data []byte) error {
 	case err != nil && !c.IsIncoming && len(grants) > 0: // Its memory has been replaced, and it does not exit.
 		r.loseGrant(c, grants[0], err)
 	case err == nil:
-		for index, g := range grants {
-			g.Grant, g.GuestSize = proofs[index], proofs[index].Size
+		setStates(grants, refused)
+		for _, proof := range proofs {
+			g := c.findGrant(proof.VolumeID)
+			g.Grant, g.GuestSize, g.AcceptsAnyIndex = proof, proof.Size, true
+			g.setState(loaded)
 		}
 		c.IsIncoming = false
-		setStates(grants, loaded)
 		r.storeRecord()
 		r.logStep(c, "loaded", startTime)
 	}
 	return err
 }
 
-// parseSavedState returns each of grants with its save ID and size.
+// listUsedGrants omits the volumes that the client only reads, or has closed.
+func (c *client) listUsedGrants() []*grant {
+	return c.listGrants(opening, held, lost, standby, loaded, saved, imported)
+}
+
+// parseSavedState returns grants with their save IDs and sizes. It omits an NBD disk that a restored VM had not owned.
 func parseSavedState(data []byte, grants []*grant) ([]token.Grant, error) {
 	var state savedState
 	if err := json.Unmarshal(data, &state); err != nil {
@@ -148,18 +155,21 @@ func parseSavedState(data []byte, grants []*grant) ([]token.Grant, error) {
 	if state.Version != savedStateVersion {
 		return nil, fmt.Errorf("the VM's saved state has version %d, expected %d", state.Version, savedStateVersion)
 	}
-	if len(state.Volumes) != len(grants) {
-		return nil, fmt.Errorf("the VM was saved with %d volumes, and now has %d", len(state.Volumes), len(grants))
-	}
 	var proofs []token.Grant
 	for _, g := range grants {
 		index := slices.IndexFunc(state.Volumes, func(volume savedVolume) bool { return volume.ID == g.VolumeID })
+		if index < 0 && g.UsesNBD && g.State == standby {
+			continue
+		}
 		if index < 0 {
 			return nil, fmt.Errorf("the VM was not saved with volume %016x", g.VolumeID)
 		}
 		proof := g.Grant
 		proof.SaveID, proof.Size = state.Volumes[index].SaveID, state.Volumes[index].Size
 		proofs = append(proofs, proof)
+	}
+	if len(proofs) != len(state.Volumes) {
+		return nil, fmt.Errorf("the VM was saved with %d volumes, and now has %d of them", len(state.Volumes), len(proofs))
 	}
 	return proofs, nil
 }
@@ -178,9 +188,8 @@ func (r *Registry) Claim(t *task.Task, process Process) error {
 
 // claimVolumes needs the client's callLock.
 func (r *Registry) claimVolumes(t *task.Task, c *client) error {
-	if unloaded := c.listGrants(standby); len(unloaded) > 0 {
-		r.loseGrant(c, unloaded[0], ErrNotLoaded)
-		return ErrNotLoaded
+	if err := r.openUnloadedGrants(t, c); err != nil {
+		return err
 	}
 	for !c.isLostVM() {
 		grants := c.listGrants(loaded, saved)
@@ -209,4 +218,25 @@ func (r *Registry) claimVolumes(t *task.Task, c *client) error {
 		r.logStep(c, "claimed", startTime)
 	}
 	return block.ErrFenced
+}
+
+// openUnloadedGrants serves an incoming VM that starts without a Load, if an operator has allowed that for all its volumes.
+func (r *Registry) openUnloadedGrants(t *task.Task, c *client) (err error) {
+	unloaded := c.listGrants(standby)
+	if slices.ContainsFunc(unloaded, func(g *grant) bool { return !g.IsRestoreAllowed }) {
+		err = ErrNotLoaded
+	}
+	for _, g := range unloaded {
+		if c.IsIncoming = false; err == nil {
+			g.isOpening = true
+			err = r.openGrant(t, c, g)
+			g.isOpening = false
+			r.storeRecord()
+		}
+		if err != nil {
+			r.loseGrant(c, g, err)
+			return err
+		}
+	}
+	return nil
 }

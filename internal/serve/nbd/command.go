@@ -76,6 +76,8 @@ func (c *command) recordResult(err error) {
 	case err == nil || c.errorCode != 0:
 	case errors.Is(err, block.ErrNoSpace):
 		c.errorCode = errorNoSpace
+	case errors.Is(err, block.ErrFenced):
+		c.errorCode = errorPermission
 	default:
 		c.errorCode = errorIO
 	}

@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"context"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -14,11 +15,11 @@ import (
 	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/tools/guest/client"
+	"twindisk/test/granttest"
 )
 
 type singleExport struct{ export nbd.Export }
@@ -37,8 +38,11 @@ func attachDisk(t *testing.T, protocol client.Protocol, loop *eventloop.Loop, de
 		require.NoError(t, err)
 		t.Cleanup(server.Close)
 	} else {
-		registry := attachment.Open(attachment.Options{Name: "vm00", Term: 1, Volatile: store.RunDirectory{Path: directory}, Logger: logger})
-		server, err := vhostuser.Listen(vhostuser.Options{Path: path, Loop: loop, Device: device, Registry: registry, Logger: logger})
+		var volume granttest.Volume
+		acquire := func(_ context.Context, _ attachment.Client, isBoot bool) (vhostuser.Grant, error) {
+			return volume.Acquire(device, isBoot)
+		}
+		server, err := vhostuser.Listen(vhostuser.Options{Path: path, Loop: loop, Device: device, AcquireGrant: acquire, Logger: logger})
 		require.NoError(t, err)
 		t.Cleanup(server.Close)
 	}

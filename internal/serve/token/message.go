@@ -54,6 +54,9 @@ const (
 	Idle Usage = "idle"
 	// Candidate means that the VM has a save ID, and claims the volume before its next request.
 	Candidate Usage = "candidate"
+	// Detached means that the client has closed the volume, but may reconnect. Its attachment ends, and leaves the
+	// grant's save ID unless the volume has one. So the client can claim the volume again until another one writes.
+	Detached Usage = "detached"
 )
 
 // ReportedGrant is a Grant of a client that still exists.

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"cmp"
 	"slices"
 
 	"twindisk/internal/base/block"
@@ -92,16 +93,20 @@ func (a Attachment) decideClaim(op Op, node block.NodeID, grant Grant) (Attachme
 // applyReport returns a as a call with op sees it, given the grants that the holder's node reports for the volume.
 // An idle URI keeps its attachment until a tool of the other node needs it.
 func (a Attachment) applyReport(reported []ReportedGrant, op Op, caller block.NodeID) Attachment {
-	isInUse := func(grant ReportedGrant) bool {
-		if grant.Usage == Idle && op == OpenTool && caller != a.Node {
-			return false
+	ended := a.endAttachment()
+	for _, grant := range reported {
+		switch {
+		case grant.Usage == Idle && op == OpenTool && caller != a.Node:
+		case grant.Usage == Detached && grant.Token == a.Token:
+			ended.SaveID = cmp.Or(ended.SaveID, grant.SaveID)
+		case grant.Token == a.Token || grant.Usage == Joining && a.Holder == Tools:
+			return a
 		}
-		return grant.Token == a.Token || grant.Usage == Joining && a.Holder == Tools
 	}
-	if a.Holder == NoHolder || slices.ContainsFunc(reported, isInUse) {
+	if a.Holder == NoHolder {
 		return a
 	}
-	return a.endAttachment()
+	return ended
 }
 
 // hasLost reports that the client of grant, on node, can no longer use the volume.

@@ -18,18 +18,19 @@ import (
 // Whatever can block, such as socket I/O, mmap and close, happens there. It
 // reaches its device only through the loop.
 type connection struct {
-	session attachment.VhostSession
-	client  attachment.Client
-	// grant is nil until the session is granted.
-	grant   Grant
-	backend *grantedDevice
+	client attachment.Client
+	// grant is nil until isGranted.
+	grant     Grant
+	isGranted atomic.Bool
+	// startedQueues lists those that have started since all were stopped. isReplaying lasts while stored messages do that.
+	startedQueues map[uint32]bool
+	isReplaying   bool
+	backend       *grantedDevice
 	// ctx ends with the connection.
 	ctx        context.Context
 	socket     *net.UnixConn
 	device     *device
 	acceptTime time.Time
-	// peerPID is 0 for a front end outside the daemon's PID namespace.
-	peerPID int
 	// disconnect ends the connection. Any goroutine may call it, and the first cause counts.
 	disconnect context.CancelCauseFunc
 	done       chan struct{}
@@ -58,6 +59,7 @@ func (c *connection) serve(ctx context.Context, stored []fdstore.Item) error {
 		close(isAborted)
 	})
 	d.loop.Call(func() { d.server.device = d })
+	_ = c.resumeGrant() // A new VM has none yet.
 	if err := c.replayMessages(stored); err != nil {
 		c.disconnect(fmt.Errorf("restore the connection: %w", err))
 	}

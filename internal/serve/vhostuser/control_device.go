@@ -37,13 +37,10 @@ func (c *connection) getConfig(m *message) error {
 	if err != nil {
 		return err
 	}
-	if err := c.session.AttachNew(); err != nil {
+	if err := c.acquireGrant(true); err != nil {
 		return err
 	}
-	if err := c.acquireGrant(); err != nil {
-		return err
-	}
-	if c.grant != nil && header.Offset == 0 {
+	if header.Offset == 0 {
 		c.grant.RecordGuestSize(size)
 	}
 	m.setReply(header, space[header.Offset:][:header.Size])
@@ -65,7 +62,7 @@ func (c *connection) getInflightFD(m *message) error {
 	if err := m.decode(&description); err != nil {
 		return err
 	}
-	if err := c.requireGrant(); err != nil {
+	if err := c.resumeGrant(); err != nil {
 		return err
 	}
 	if err := c.checkMemoryAfterReset(); err != nil {
@@ -75,7 +72,7 @@ func (c *connection) getInflightFD(m *message) error {
 	if err != nil {
 		return err
 	}
-	fd, err := createInflightFile(size, c.session.GetStamp())
+	fd, err := createInflightFile(size, c.grant.GetStamp())
 	if err != nil {
 		return err
 	}
@@ -106,7 +103,10 @@ func (c *connection) adoptInflightRegion(fd int, description inflightDescription
 	if err != nil {
 		return err
 	}
-	if err := c.session.Resume(region.stamp); err != nil {
+	if err = c.acquireGrant(false); err == nil {
+		err = c.grant.CheckStamp(region.stamp)
+	}
+	if err != nil {
 		region.unmap()
 		return err
 	}

@@ -90,13 +90,12 @@ func (c *connection) setVringKick(m *message) error {
 	if fd == noFD {
 		return errors.New("polled queues are not supported")
 	}
-	if err := c.requireGrant(); err != nil {
+	if err := c.resumeGrant(); err != nil {
 		return err
 	}
 	if err := c.claimVolume(index); err != nil {
 		return err
 	}
-	c.session.SetDiskRunning(true)
 	return c.callOnQueue(index, func(q *queue) (err error) {
 		q.closeKickWatcher()
 		fd, q.kickFD = q.kickFD, fd
@@ -143,7 +142,6 @@ func (c *connection) getVringBase(m *message) error {
 	if err != nil {
 		return err
 	}
-	c.session.SetDiskRunning(false)
 	m.setReply(vringState{Index: state.Index, Value: uint32(nextAvailable)})
 	return c.recordQueuesStopped()
 }

@@ -1,6 +1,7 @@
 package vhostuser
 
 import (
+	"context"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -14,8 +15,8 @@ import (
 	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/logtest"
-	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/attachment"
+	"twindisk/test/granttest"
 )
 
 const (
@@ -25,11 +26,11 @@ const (
 
 // fixture is a server, on an in-memory disk, that can be restarted.
 type fixture struct {
-	t               testing.TB
-	options         Options
-	registryOptions attachment.Options
-	disk            *blocktest.MemoryDevice
-	server          *Server
+	t       testing.TB
+	options Options
+	volume  granttest.Volume
+	disk    *blocktest.MemoryDevice
+	server  *Server
 
 	log logtest.Recorder
 }
@@ -49,11 +50,12 @@ func newFixture(t testing.TB) *fixture {
 		Path: filepath.Join(directory, "disk.sock"), Loop: loop, Device: f.disk, Serial: "serial-number-over-20-bytes",
 		Logger: f.log.NewLogger(),
 	}
-	f.registryOptions = attachment.Options{Name: "disk", Term: 1, Volatile: store.RunDirectory{Path: directory}, Logger: f.options.Logger}
+	f.options.AcquireGrant = func(_ context.Context, _ attachment.Client, isBoot bool) (Grant, error) {
+		return f.volume.Acquire(f.options.Device, isBoot)
+	}
 	f.restartServer()
 	t.Cleanup(func() {
 		f.server.Close()
-		f.options.Registry.Close()
 		statistics := f.disk.GetStatistics()
 		require.Zero(t, statistics.Admitted+statistics.Waiting, "unreleased requests")
 	})
@@ -64,9 +66,7 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) restartServer() {
 	if f.server != nil {
 		f.server.Close()
-		f.options.Registry.Close()
 	}
-	f.options.Registry = attachment.Open(f.registryOptions)
 	server, err := Listen(f.options)
 	require.NoError(f.t, err)
 	f.server = server

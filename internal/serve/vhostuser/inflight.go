@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/serve/attachment"
+	"twindisk/internal/base/block"
 	"twindisk/internal/serve/vhostuser/virtqueue"
 )
 
 // An in-flight region starts with a header, which holds inflightMagic and the
-// attachment.Stamp, and continues with one virtqueue.InflightLog per queue. The magic's
+// stamp of its Grant, and continues with one virtqueue.InflightLog per queue. The magic's
 // last byte is the format version.
 //
 // One more log per queue follows, for virtqueue.MaxSize entries. It serves a queue that is larger
@@ -27,7 +27,7 @@ const (
 type inflightRegion struct {
 	mapping
 	description inflightDescription
-	stamp       attachment.Stamp
+	stamp       block.Token
 }
 
 // computeInflightSize validates the queue geometry, and returns the size of its region.
@@ -46,7 +46,7 @@ func computeLargeLogOffset(description inflightDescription, queueIndex int) int 
 }
 
 // createInflightFile returns a memfd of size bytes that holds stamp.
-func createInflightFile(size uint64, stamp attachment.Stamp) (int, error) {
+func createInflightFile(size uint64, stamp block.Token) (int, error) {
 	fd, err := unix.MemfdCreate("twindisk-inflight", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return noFD, fmt.Errorf("create in-flight region: %w", err)

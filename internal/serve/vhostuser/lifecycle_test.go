@@ -11,14 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/attachment"
+	"twindisk/test/granttest"
 )
 
 func TestOneFrontendAtATime(t *testing.T) {
 	f := newFixture(t)
 	var isRefusing atomic.Bool
-	f.options.CheckReady = func() error {
+	f.options.CheckReady = func(attachment.Client) error {
 		if isRefusing.Load() {
 			return errors.New("the volume is being deleted")
 		}
@@ -33,14 +33,14 @@ func TestOneFrontendAtATime(t *testing.T) {
 	second.dial()
 	second.requireDisconnected()
 	require.Equal(t, statusOK, first.executeRequest(typeFlush, 0))
-	require.True(t, f.options.Registry.IsAttached())
+	require.True(t, f.volume.IsAttached())
 
 	isRefusing.Store(true)
 	first.socket.Close()
 	second.dial()
 	second.requireDisconnected()
 	f.waitForLog("being deleted")
-	require.False(t, f.options.Registry.IsAttached())
+	require.False(t, f.volume.IsAttached())
 	f.server.Close()
 	require.NoFileExists(t, f.options.Path)
 }
@@ -118,30 +118,21 @@ func TestFrontendOfEarlierTermIsRefused(t *testing.T) {
 	e := newFixture(t).attachFrontend()
 	e.server.Close()
 	e.submitRequest(typeWrite, 0, e.allocate(make([]byte, 512)))
-	e.registryOptions.Term++
+	e.volume.Fence()
 	e.restartServer()
 	e.connect()
 	require.Error(t, e.startDevice())
-	e.waitForLog(attachment.ErrFenced.Error())
+	e.waitForLog(granttest.ErrFenced.Error())
 
 	e.inflightFD = noFD // The guest resets the device.
 	e.connect()
 	require.Error(t, e.startDevice())
-	e.waitForLog("message 31: " + errNotGranted.Error())
+	e.waitForLog("message 31: " + granttest.ErrFenced.Error())
 
 	e.connect()
 	require.Error(t, e.call(messageSetVringKick, e.kickFD, uint64(0)))
-	e.waitForLog("message 12: " + errNotGranted.Error())
+	e.waitForLog("message 12: " + granttest.ErrFenced.Error())
 	require.Zero(t, e.disk.GetStatistics().Submitted)
-}
-
-func TestStampSufficesWithoutAttachmentRecord(t *testing.T) {
-	e := newFixture(t).attachFrontend()
-	e.registryOptions.Volatile = store.RunDirectory{Path: t.TempDir()}
-	e.restartServer()
-	e.connect()
-	require.NoError(t, e.startDevice())
-	require.Equal(t, statusOK, e.executeRequest(typeFlush, 0))
 }
 
 func TestStopFinishesConsumedRequestsAndLeavesTheRest(t *testing.T) {

@@ -124,11 +124,13 @@ func (c *connection) handleStoredMessage(ctx context.Context) error {
 		changes = c.listChanges(request, handled, previousRegions)
 	}
 	s, response := c.device.server, fdstore.Response{MessageLength: peeker.GetLength(), Reply: handled.reply, ReplyFDs: handled.replyFDs}
-	return cmp.Or(result, s.options.Store.Commit(s.getStoreName(), changes, response))
+	return cmp.Or(result, s.options.Store.Commit(s.options.Name, changes, response))
 }
 
 // replayMessages restores the state of the connection, and closes the file descriptors of items.
 func (c *connection) replayMessages(items []fdstore.Item) (err error) {
+	c.isReplaying = true
+	defer func() { c.isReplaying = false }()
 	for _, item := range items {
 		m := message{kind: messageType(binary.NativeEndian.Uint32(item.Data)), payload: item.Data[messageHeaderSize:], fds: item.FDs}
 		if err == nil && m.kind == messageSetVringKick && !slices.ContainsFunc(items, func(other fdstore.Item) bool { return other.Key == keyInflight }) {
@@ -142,19 +144,17 @@ func (c *connection) replayMessages(items []fdstore.Item) (err error) {
 	return err
 }
 
-func (s *Server) getStoreName() string { return s.options.Registry.GetQualifiedName() }
-
 // closeSocket leaves a stored connection open for the next Server if cause is the Close of this one.
 func (c *connection) closeSocket(cause error) {
 	if s := c.device.server; c.isStored && !errors.Is(cause, context.Canceled) {
-		s.options.Store.Disconnect(s.getStoreName())
+		s.options.Store.Disconnect(s.options.Name)
 	}
 	_ = c.socket.Close()
 }
 
 // restoreConnection serves the stored connection of the volume, if there is one. It has passed CheckReady.
 func (s *Server) restoreConnection(ctx context.Context) error {
-	stored, err := s.options.Store.Get(s.getStoreName())
+	stored, err := s.options.Store.Get(s.options.Name)
 	if stored.Socket == nil {
 		return err
 	}

@@ -1,17 +1,28 @@
 package vhostuser
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/serve/attachment"
+	"twindisk/test/granttest"
 )
 
 // QEMU 7.2 never recovers from a refused reconnection.
 func TestReconnectingVMIsNotRefusedBehindSilentClient(t *testing.T) {
 	e := newFixture(t).attachFrontend()
-	e.registryOptions.Volatile = newFixture(t).registryOptions.Volatile // Both clients are this process, which must not be the owner.
+	// Both clients are this process, so the first one must be refused by its order.
+	acquire, callCount := e.options.AcquireGrant, new(atomic.Int32)
+	e.options.AcquireGrant = func(ctx context.Context, client attachment.Client, isBoot bool) (Grant, error) {
+		if callCount.Add(1) == 1 {
+			return nil, granttest.ErrFenced
+		}
+		return acquire(ctx, client, isBoot)
+	}
 	e.restartServer()
 	silent := e.newFrontend()
 	silent.dial()

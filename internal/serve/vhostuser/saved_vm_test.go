@@ -1,13 +1,11 @@
 package vhostuser
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/serve/attachment"
 )
 
 // saveVM writes a block, stops the queue, and disconnects. The front end keeps only its memory.
@@ -19,11 +17,7 @@ func (e *frontend) saveVM() {
 	require.NoError(e.t, e.socket.CloseWrite())
 	e.requireDisconnected()
 	e.inflightFD = noFD
-	// Both VMs are this process. A writable client of another process ends its ownership, so that the next VM counts as new.
-	session, err := e.options.Registry.ConnectNBD(attachment.IdentifyClient(os.Getppid()))
-	require.NoError(e.t, err)
-	require.True(e.t, session.IsGranted())
-	session.Close(true)
+	e.volume.Fence()
 }
 
 // restoreVM submits a request before it starts the queue, since QEMU resumes the guest without waiting for the back end.
@@ -36,7 +30,6 @@ func (e *frontend) restoreVM() error {
 
 func TestValidSaveIsAdmittedIfItsGuestRunsBeforeTheQueueStarts(t *testing.T) {
 	e := newFixture(t).attachFrontend()
-	e.options.Registry.GetWriteCount().Add(1) // The fixture's disk does not count its writes.
 	e.saveVM()
 	require.NoError(t, e.restoreVM())
 	e.awaitCompletion()

@@ -33,7 +33,9 @@ const (
 	// A stale VM whose guest has stopped the device would otherwise do so forever.
 	handshakeTimeout = time.Second
 	// silenceTimeout is how long a hypervisor may take to begin its handshake. QEMU begins at once.
-	silenceTimeout     = 5 * time.Second
+	silenceTimeout = 5 * time.Second
+	// drainTimeout bounds the wait for the requests of a front end that has closed its socket.
+	drainTimeout       = 5 * time.Second
 	socketMode         = 0o660
 	minWarningInterval = 10 * time.Second
 )
@@ -54,16 +56,14 @@ type Options struct {
 	Barrier *drain.Barrier
 	// Serial is the disk's serial number. Guests see its first 20 bytes.
 	Serial string
-	// Registry decides which front end may attach.
-	Registry *attachment.Registry
-	// AcquireGrant, if not nil, is called once Registry has admitted a front end. Its error ends the connection.
-	AcquireGrant func(ctx context.Context, client attachment.Client) (Grant, error)
-	// ReleaseGrant, if not nil, is called if the owner detaches before this connection has acquired its Grant.
-	ReleaseGrant func(client attachment.Client)
+	// Name is the volume's qualified name.
+	Name string
+	// AcquireGrant decides whether a front end may attach. Only one that isBoot may get a new token.
+	AcquireGrant func(ctx context.Context, client attachment.Client, isBoot bool) (Grant, error)
 	// CheckUser, if not nil, is called first for each new connection, and its error refuses it.
 	CheckUser func(userID, pid int) error
-	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
-	CheckReady func() error
+	// CheckReady, if not nil, is called off the loop for each new connection, and its error refuses it.
+	CheckReady func(client attachment.Client) error
 	// Store, if not nil, keeps the connection of a hypervisor for the next Server of the volume.
 	Store *fdstore.Store
 	// Logger defaults to slog.Default.
@@ -84,8 +84,8 @@ type Server struct {
 	// acceptMutex guards latest, the connection that was accepted last on either socket.
 	acceptMutex sync.Mutex
 	latest      *connection
-	// hypervisor is the current connection, if its front end is a hypervisor.
-	hypervisor atomic.Pointer[connection]
+	// current is latest until that has ended.
+	current atomic.Pointer[connection]
 
 	device *device // Belongs to the loop. Nil without a connection.
 }
@@ -113,7 +113,7 @@ func Listen(options Options) (*Server, error) {
 	}
 	if options.Store != nil {
 		if err := s.restoreConnection(ctx); err != nil {
-			options.Store.Disconnect(s.getStoreName())
+			options.Store.Disconnect(s.options.Name)
 			s.logWarning("cannot restore a vhost-user connection", err)
 		}
 	}
@@ -135,8 +135,19 @@ func (s *Server) NotifyResize() {
 // HasDeadDisk reports that the VM which owns the volume has reconnected its socket, but not its device, as
 // QEMU 7.2 does after a close while the device was stopped. Any goroutine may call it.
 func (s *Server) HasDeadDisk() bool {
-	c := s.hypervisor.Load()
-	return c != nil && c.session.IsGranted() && !c.hasHandshake.Load() && time.Since(c.acceptTime) > silenceTimeout
+	c := s.current.Load()
+	return c != nil && c.client.IsHypervisor && c.isGranted.Load() &&
+		!c.hasHandshake.Load() && time.Since(c.acceptTime) > silenceTimeout
+}
+
+// WaitForEndingConnection lets another client follow a VM that has just closed its socket.
+func (s *Server) WaitForEndingConnection() {
+	if c := s.current.Load(); c != nil && socket.IsClosed(c.socket) {
+		select {
+		case <-c.done:
+		case <-time.After(drainTimeout):
+		}
+	}
 }
 
 // Suspend prepares for a daemon restart. From now on no request is taken from the
@@ -195,14 +206,14 @@ func awaitPreviousConnection(previous *connection) error {
 	if previous == nil {
 		return nil
 	}
-	if !previous.session.IsGranted() {
+	if !previous.isGranted.Load() {
 		select {
 		case <-previous.done:
 		case <-time.After(handshakeTimeout - time.Since(previous.acceptTime)):
 		}
 	}
 	if !socket.IsClosed(previous.socket) {
-		if previous.session.IsGranted() {
+		if previous.isGranted.Load() {
 			return errAlreadyAttached
 		}
 		previous.disconnect(errReplaced)
@@ -230,26 +241,25 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 	client.AssumeHypervisor()
 	client.UsesQualifiedName = source.isQualified
 	isStored := source.isRestored || s.options.Store != nil && client.IsHypervisor
+	// The next daemon serves a VM that reconnects while this one stops.
+	if s.isSuspended.Load() && !isStored {
+		return nil, errors.New("the volume is no longer served")
+	}
 	if s.options.CheckReady != nil && !source.isRestored {
-		// The next daemon serves a VM that reconnects while this one stops.
-		if err := s.options.CheckReady(); err != nil && (!isStored || !s.isSuspended.Load() || !s.options.Registry.IsVhostOwner(client)) {
+		if err := s.options.CheckReady(client); err != nil {
 			return nil, err
 		}
 	}
-	session, err := s.options.Registry.ConnectVhost(client, isClosed)
-	if err != nil {
-		return nil, err
-	}
 	ctx, disconnect := context.WithCancelCause(ctx)
 	granted := &grantedDevice{Device: s.options.Device, volume: s.options.Device}
-	backend := s.options.Barrier.NewConnection(granted, drain.Client{FD: fd, IsGranted: session.IsGranted, IsClosed: isClosed})
+	backend := s.options.Barrier.NewConnection(granted, drain.Client{FD: fd, IsGranted: granted.isWritable, IsClosed: isClosed})
 	c := &connection{
-		session: session, socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(), peerPID: peerPID,
+		socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(), startedQueues: map[uint32]bool{},
 		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]guestRegion{}, isStored: isStored,
 		client: client, backend: granted, ctx: ctx,
 	}
 	if isStored && !source.isRestored {
-		if err := s.options.Store.Add(s.getStoreName(), fd, strconv.AppendBool(nil, source.isQualified)); err != nil {
+		if err := s.options.Store.Add(s.options.Name, fd, strconv.AppendBool(nil, source.isQualified)); err != nil {
 			disconnect(err)
 		}
 	}
@@ -259,21 +269,16 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 		source.items = nil
 		disconnect(io.EOF)
 	}
-	if client.IsHypervisor {
-		s.hypervisor.Store(c)
-	}
+	s.current.Store(c)
 	s.goroutines.Go(func() {
 		defer close(c.done)
-		defer s.hypervisor.Store(nil)
+		defer s.current.Store(nil)
 		cause := c.serve(ctx, source.items)
 		isClosedByPeer := errors.Is(cause, io.EOF) || errors.Is(cause, unix.ECONNRESET) || errors.Is(cause, unix.EPIPE)
 		hasDetached := isClosedByPeer && !s.isSuspended.Load()
 		if c.grant != nil {
 			c.grant.Close(hasDetached)
-		} else if hasDetached && session.IsGranted() && s.options.ReleaseGrant != nil {
-			s.options.ReleaseGrant(client)
 		}
-		session.Close(hasDetached)
 		if isClosedByPeer || errors.Is(cause, context.Canceled) {
 			s.options.Logger.Debug("vhost-user connection closed", "pid", peerPID)
 		} else if errors.Is(cause, errStaleMemory) {

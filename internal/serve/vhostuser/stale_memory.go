@@ -25,7 +25,7 @@ type guestRegion struct {
 
 // getOfferedProtocolFeatures omits CONFIGURE_MEM_SLOTS for a front end without a process ID, which is not recognized if it reconnects after a reset.
 func (c *connection) getOfferedProtocolFeatures() uint64 {
-	if c.peerPID == 0 {
+	if c.client.PID == 0 {
 		return offeredProtocolFeatures &^ protocolMemorySlots
 	}
 	return offeredProtocolFeatures
@@ -48,7 +48,7 @@ func (c *connection) checkMemoryAfterReset() error {
 
 // isMemoryMappedByPeer reports that /proc shows each region's file at its address in the front end. It does not for another user's process.
 func (c *connection) isMemoryMappedByPeer() bool {
-	process, err := procfs.NewProc(c.peerPID)
+	process, err := procfs.NewProc(c.client.PID)
 	if err != nil {
 		return false
 	}

@@ -13,7 +13,7 @@ func TestStopLeavesTheWordAfterARingWithoutEventIndex(t *testing.T) {
 	e.readCapacity()
 	require.NoError(t, e.startDevice())
 	e.memory[availEventOffset], e.memory[availEventOffset+1] = 0, 0
-	e.options.Registry.GetWriteCount().Store(0x1234)
+
 	e.saveVM()
 	require.Equal(t, []byte{0, 0}, e.memory[availEventOffset:][:2])
 	e.memory[availEventOffset] = 7 // The restored guest uses that word before its queue starts.

@@ -210,15 +210,6 @@ func (c *Connection) Close(hasDetached bool) {
 	})
 }
 
-// RecordDetachment follows the closing of volume by a process that had no Connection to it.
-func (h *History) RecordDetachment(process attachment.Process, volume string) {
-	h.update(func() {
-		if v := h.findVM(process); v != nil && v.Disks[volume] != nil {
-			v.Disks[volume].IsClosed = true
-		}
-	})
-}
-
 // ExpectRestart says that the node is about to stop the running VMs, which must then start again.
 func (h *History) ExpectRestart() {
 	h.update(func() {

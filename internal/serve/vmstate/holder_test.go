@@ -155,7 +155,7 @@ func (p *primary) LookUp(nbd.OpenRequest) error { return nil }
 
 func (p *primary) Open(request nbd.OpenRequest) (export nbd.Export, err error) {
 	err = p.runTask(func(t *task.Task) error {
-		session, err := p.registry.Attach(t, identifyVM(request.PID), volumeID)
+		session, err := p.registry.Attach(t, identifyVM(request.PID), holder.Target{VolumeID: volumeID, Access: holder.BootVhost})
 		if err == nil {
 			export = nbd.Export{
 				Loop: p.loop, Device: session.NewDevice(p.loop, gatedDisk{p.disk, p.gate}), Size: volumeSize,

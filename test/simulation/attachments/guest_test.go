@@ -149,11 +149,11 @@ func (d *disk) connect(t *task.Task) error {
 	p := d.process
 	return p.callDaemon(t, func(t *task.Task, n *node) (err error) {
 		c := &connection{node: n, disk: d, loop: n.loops[d.volume.id].Executor}
-		if p.uri.IsZero() {
-			c.session, err = n.registry.Attach(t, p.identity, d.volume.id)
-		} else {
-			c.session, err = n.registry.AttachURI(d.volume.id, p.uri)
+		target := holder.Target{VolumeID: d.volume.id, Name: d.volume.name, URI: p.uri}
+		if p.identity.Kind == holder.VM {
+			target.Access = holder.BootVhost
 		}
+		c.session, err = n.registry.Attach(t, p.identity, target)
 		if err != nil {
 			return err
 		}

@@ -378,7 +378,7 @@ func TestToolsShareATokenUntilAVMReplacesThem(t *testing.T) {
 		s.stopVM(p.vm)
 		s.nodes[nodeA].process.Crash()
 		s.startNode(nodeA)
-		requireFenced(first.runRequest(block.OpWrite))
+		require(first.runRequest(block.OpWrite) != nil, "replaced-vm-served: a fenced tool has written after its reconnection")
 	})
 }
 

@@ -151,6 +151,9 @@ func (c *vhostChannel) readReply(request uint32, reply any, fd *int) error {
 		return err
 	}
 	kind, flags, size := binary.NativeEndian.Uint32(header[:]), binary.NativeEndian.Uint32(header[4:]), binary.NativeEndian.Uint32(header[8:])
+	if kind == request && request == vhostGetConfig && flags&vhostFlagReply != 0 && size == 0 {
+		return ErrServer // The specification's way to refuse it.
+	}
 	if kind != request || flags&vhostFlagReply == 0 || int(size) != binary.Size(reply) {
 		return newProtocolError("header has request %d, flags %#x and size %d, expected size %d", kind, flags, size, binary.Size(reply))
 	}

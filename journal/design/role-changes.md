@@ -1,0 +1,35 @@
+# Clients across role changes
+
+[Forwarding](forwarding.md) and [tokens](tokens.md) ran only in the simulator, while the daemon closed every server at a role change, and asked two registries whether a client may write.
+
+## Servers
+
+A volume's sockets, `Router`, limits and statistics now belong to the node in either role. Only the *backend*, with the snapshots and the congestion windows, belongs to a promotion.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| How does the secondary learn of the volumes? | The primary sends their descriptions in a `Ready` frame, at each change and on each new connection | Its own catalog needs its disk, and is out of date during an exclusion. The heartbeat's reply would repeat 200 volumes ten times a second, or need a version |
+| How does a server close without a primary? | `Router.Abort`, after the front ends have stopped reporting results. A sent request is given back only after its connection has closed | Waiting for `io_hold_timeout`, which never ends for suspended guests |
+| May a fenced program start a new VM on its node, now the secondary? | No. Only a running VM adds disks there | The load generator would have "restarted" beside its own stale connection, instead of on the primary |
+
+## One registry
+
+`attachment.Registry` had 1,450 lines. Its record of VMs became `vmhistory`. Its other jobs moved to `holder`:
+
+| Job | Now |
+|---|---|
+| A vhost-user reconnection never gets a new token | Only `GET_CONFIG` may ask for one. With an emptied run directory the VM is refused, where its stamp used to suffice: a stamp cannot show what the other node has granted since |
+| A program that is no hypervisor runs several VMs in turn | Its grants are exclusive, but fenced one by one. Each has a random stamp for the in-flight region |
+| A client that has closed its disk reconnects | See below |
+| A QEMU tool reconnects to a later volume of the same name | A grant keeps the volume's name |
+| The clients of release 0.4.0 | Imported at the first start, with their term. They get tokens at once if that is still the node's promotion, and no other client of the volume is admitted before |
+
+**Detached clients.** QEMU closes and reopens a vhost-user socket after a failed start. On NBD, a VM that has reconnected and closed one disk may have a second connection that has yet to reconnect.
+Either may repeat old requests, so it must be refused once another client has written, and no sooner: `qemu-img info` opens a volume for writing. Release 0.4.0 counted writes in the run directory, which does not see the other node.
+
+| Option | Verdict |
+|---|---|
+| Keep the token until anybody opens the volume | A tool that only reads would fence the VM for good, which was a bug once |
+| `Save` at each close | Exact, but each shutdown would flush, and would wait while writes are held |
+| Use the token as the save ID | Wrong. It recurs at the next close, and would validate another VM's save from before the writes in between |
+| The report proposes a new random save ID, which the end of the attachment stores unless the volume has one | Chosen. No call and no further log entry, and the return is an ordinary claim, by that ID or the one that the volume had before |
