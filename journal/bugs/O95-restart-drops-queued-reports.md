@@ -6,8 +6,11 @@
 
 **Cause.** The queue was only in memory. The list of failures for the peer left that hook out.
 
-**Fix.** The reports that the hook has not finished with are saved in the data directory, at most once a second and at a clean stop. The next daemon passes them on, so the hook can get a report twice. The peer learns of the failure.
+**Fix.** The reports that the hook has not finished with are saved in the data directory. The next daemon passes them on, so the hook can get a report twice. The peer learns of the failure.
 
-**What remains,** by reading: a crash in the second after a report, or a full data directory, can still keep it from that node's hook. It stays in `verify report` and `status`, and the peer runs its own hook.
+**Second fix.** They were saved at most once a second, and not on a full file system. Now a report is in the hook's durable queue before the node stores it.
+The file exists even while the queue is empty, so its replacement can borrow from the metadata reserve. A node that has no reserve left, or whose disk fails writes, logs a warning and keeps the queue in memory.
 
-**Tests.** `TestUndeliveredReportsOutlastRestart` and `TestPeerLearnsOfFailedDivergenceHook`.
+**Rejected.** A record of the delivered reports would repeat every report that a scan has resolved since. A list inside the log of reports would copy up to 4,096 of them into each of its update files.
+
+**Tests.** `TestUndeliveredReportsOutlastRestart`, `TestReportsOutlastCrashOnFullFileSystem`, `TestReportIsAnnouncedBeforeItIsStored` and `TestPeerLearnsOfFailedDivergenceHook`.

@@ -11,8 +11,9 @@ This replaces the refusal of a short `takeover_timeout` beside the hook, which a
 
 **Cost.** With such settings, the takeover from a dead primary is later than `takeover_timeout` says.
 
-**What remains.** By reading: a primary that restarts with a longer `peer_timeout`, and is cut off before its first hello, is given the time of its earlier settings.
+**Second fix.** A primary that restarted with a longer `peer_timeout`, and was cut off before its first hello, was given only the time of its earlier settings.
+The run directory now keeps the `peer_timeout` with which the node was last in sync. Until it is in sync again, it suspends its VMs after the shorter of the two.
 
 **Failed attempt.** Twice `peer_timeout` for a primary without the hook. Nothing needs that wait, and it failed `TestTakeoverWaitsForLease`, whose takeover is deliberately early.
 
-**Test.** `TestSecondaryWaitsForSlowerPrimaryToSuspendGuests` in `test/simulation`.
+**Tests.** `TestSecondaryWaitsForSlowerPrimaryToSuspendGuests` and `TestPrimaryWithUnannouncedTimeoutSuspendsGuestsBeforeTakeover` in `test/simulation`.

@@ -7,3 +7,4 @@
 | The script of S77 | Replaced by `TestFullWitnessShrinksItselfAndAcceptsSwaps` | The pair waited only for a write at the witness |
 | `TestMirroredFileIsWrittenOnFullFileSystemWithoutTheReserve` | Deleted | Nothing has called `WriteMirroredFile` since format 5 |
 | The refusal of the name `x.importing`, and its omission from `fleet volumes` | Deleted | The converter removes the marker volumes of formats 1 to 3, so that name is an ordinary one |
+| `TestUndeliveredReportsOutlastRestart` | No longer requires that the file of the queue is removed | An empty queue keeps its file. The test still requires that a second restart delivers nothing |

@@ -227,3 +227,22 @@ func TestSecondaryWaitsForSlowerPrimaryToSuspendGuests(t *testing.T) {
 		})
 	}
 }
+
+func TestPrimaryWithUnannouncedTimeoutSuspendsGuestsBeforeTakeover(t *testing.T) {
+	runWithHosts(t, func(c *scenario, primaryHost *suspendingHost) {
+		configureHost := c.configure
+		c.configure = func(options *pair.Options) {
+			configureHost(options)
+			options.PeerTimeout, options.TakeoverTimeout, options.HasQuorumHook = 4*time.Second, 8*time.Second, true
+		}
+		c.RunFor(time.Second)
+		c.isolate(c.primary)
+		c.crash(c.primary)
+		c.start(c.primary)
+		c.waitUntil(5*time.Second, "suspended", func() bool { return primaryHost.isSuspended })
+		hasTakenOver := func() bool { return c.record.Primary == c.secondary }
+		require(!c.RunUntil(time.Second, hasTakenOver), "the hook had under 1 s before the takeover")
+		c.awaitSoleServer(c.secondary, 5*time.Second)
+		c.requireRecovery()
+	})
+}

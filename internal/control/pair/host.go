@@ -47,12 +47,15 @@ func (p *Pair) tickHost(now time.Duration) {
 	if host == nil || p.stopping {
 		return
 	}
+	if p.machine.IsInSync() {
+		p.regions.peerTimeout.store(uint64(p.options.PeerTimeout))
+	}
 	switch {
 	case p.policy.Serve || !p.machine.IsPrimary() || p.host.quorumAt == 0:
 		if p.host.quorumAt = now; p.policy.Serve && p.machine.IsPrimary() && !p.exporter.IsApplying() {
 			host.SetQuorum(true)
 		}
-	case (now >= p.host.quorumAt+p.options.PeerTimeout || p.machine.HasDiskError()) && !faultpoint.IsActive("guests-run-without-quorum"):
+	case (now >= p.host.quorumAt+p.getSuspensionDelay() || p.machine.HasDiskError()) && !faultpoint.IsActive("guests-run-without-quorum"):
 		host.SetQuorum(false)
 	}
 	if s := p.session; s != nil && s.IsAccepted() && now >= s.hostDueAt {
@@ -62,6 +65,15 @@ func (p *Pair) tickHost(now time.Duration) {
 			hostNotification.Send(s.Connection, own)
 		}
 	}
+}
+
+// getSuspensionDelay returns PeerTimeout, or a shorter one of an earlier process on which the peer may base its takeover.
+func (p *Pair) getSuspensionDelay() time.Duration {
+	known := time.Duration(p.regions.peerTimeout.load())
+	if known == 0 || faultpoint.IsActive("suspend-after-unannounced-timeout") {
+		return p.options.PeerTimeout
+	}
+	return min(known, p.options.PeerTimeout)
 }
 
 func (p *Pair) areGuestsSuspended() bool {

@@ -16,6 +16,8 @@ type regions struct {
 	// takeoverTimeout is the peer's latest peer.Hello.MinTakeoverTimeout. After a reboot, the node cannot take over
 	// before it has connected.
 	takeoverTimeout integerRegion
+	// peerTimeout is the Options.PeerTimeout with which this node was last in sync, and which the peer therefore knows.
+	peerTimeout integerRegion
 	// minRate is that of scan.Pacer.
 	minRate integerRegion
 }
@@ -33,6 +35,7 @@ func mapRegions(volatile store.VolatileStore) (_ regions, err error) {
 		peer:            mapRegion("membership-peer", membership.PeerRegionSize),
 		revision:        mapRegion("superblock-revision", integerRegionSize),
 		takeoverTimeout: mapRegion("takeover-timeout", integerRegionSize),
+		peerTimeout:     mapRegion("peer-timeout", integerRegionSize),
 		minRate:         mapRegion("resync-min-rate", integerRegionSize),
 	}
 	return mapped, err

@@ -43,7 +43,7 @@ type ReporterOptions struct {
 	Directory string
 	// GetConnection returns the connection to the peer, or nil.
 	GetConnection func() *peer.Connection
-	// OnAdded receives the reports that are more than a repeat. It runs outside the loop.
+	// OnAdded receives the reports that are more than a repeat, before they are stored. It runs outside the loop.
 	OnAdded   func([]divergence.Report)
 	Tasks     *task.Scheduler
 	Registry  *peer.Registry
@@ -277,9 +277,7 @@ func (r *Reporter) storeBatch(t *task.Task) {
 	var added []divergence.Report
 	err := t.Offload(func() (err error) {
 		changeCount := r.log.CountChanges()
-		if added, err = r.addToLog(reports, provisional, expiredUntil); len(added) > 0 {
-			r.options.OnAdded(added)
-		}
+		added, err = r.addToLog(reports, provisional, expiredUntil)
 		for _, change := range resolutions {
 			if resolveErr := r.log.Resolve(change.Volume, change.Offset, change.Length, change.Before); err == nil {
 				err = resolveErr
@@ -303,10 +301,14 @@ func (r *Reporter) storeBatch(t *task.Task) {
 	}
 }
 
-// addToLog returns the reports for OnAdded. It blocks.
+// addToLog returns the reports that it has passed to OnAdded. It blocks.
 func (r *Reporter) addToLog(reports, provisional []divergence.Report, expiredUntil time.Time) ([]divergence.Report, error) {
 	expired := r.log.TakeUnannounced(expiredUntil)
-	added, err := r.log.Add(reports)
+	added, err := r.log.Add(reports, func(added []divergence.Report) {
+		if len(expired)+len(added) > 0 {
+			r.options.OnAdded(slices.Concat(expired, added))
+		}
+	})
 	if len(provisional) > 0 {
 		err = r.log.AddProvisional(provisional)
 	}

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 const logRoleUntilRelease = `echo start $TWINDISK_TERM >>log; [ $TWINDISK_TERM != 1 ] || ` + waitForRelease + `; echo end $TWINDISK_TERM >>log`
@@ -17,6 +19,7 @@ const logRoleUntilRelease = `echo start $TWINDISK_TERM >>log; [ $TWINDISK_TERM !
 // startNextRunner returns the Runner of the node's next daemon. If f is not closed, its hooks are those that a crash has left.
 func (f fixture) startNextRunner() fixture {
 	next := NewRunner(f.config, slog.New(slog.DiscardHandler))
+	next.OpenReportQueue(f.files)
 	f.t.Cleanup(next.Close)
 	return fixture{next, f.t}
 }
@@ -98,8 +101,24 @@ func TestUndeliveredReportsOutlastRestart(t *testing.T) {
 		next.Close()
 		require.Equal(t, "vm00\nvm00\nvm01\n", f.readFile("log"))
 	}
-	_, err := os.Stat(filepath.Join(f.config.DataDirectory, reportQueueName))
-	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestReportsOutlastCrashOnFullFileSystem(t *testing.T) {
+	f := newFixture(t, waitForRelease)
+	directory := f.config.DataDirectory
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=4m"); err != nil {
+		t.Skipf("cannot mount a small file system: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	require.NoError(t, f.files.(*store.Disk).PrepareMetadataDirectory(directory))
+	f.NotifyDivergences()
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 4<<20), 0o600), unix.ENOSPC)
+
+	reports := []divergence.Report{{Volume: "vm00"}, {Volume: "vm01"}}
+	for _, report := range reports {
+		f.NotifyDivergences(report)
+	}
+	require.Equal(t, reports, f.startNextRunner().pendingReports.Divergences)
 }
 
 func TestPeerLearnsOfFailedDivergenceHook(t *testing.T) {

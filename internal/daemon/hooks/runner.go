@@ -3,7 +3,6 @@ package hooks
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 const (
@@ -23,15 +22,13 @@ const (
 	demoteEvent     = "demote"
 	divergenceEvent = "divergence"
 
-	// maxQueuedReports bounds the reports that wait for on_divergence.
-	maxQueuedReports  = 4096
 	initialRetryDelay = 250 * time.Millisecond
 	maxRetryDelay     = 10 * time.Second
 )
 
 var errInterrupted = errors.New("the hook was interrupted by a role change, a command or a shutdown")
 
-// Runner runs a node's hooks. Any goroutine may call its methods, and only those for one VM, WaitForCheck, StopGuests, CancelPromotion and Close block.
+// Runner runs a node's hooks. Any goroutine may call its methods, and only those for one VM or for reports, WaitForCheck, StopGuests, CancelPromotion and Close block.
 //
 // Role hooks run one at a time. A role change kills the running hook of an earlier
 // change and cancels its retries. The exception is an unplanned on_demote:
@@ -41,6 +38,8 @@ type Runner struct {
 	GetRetryOffState func() OffState
 
 	config *config.Node
+	// files is nil before OpenReportQueue.
+	files  store.FileSystem
 	logger *slog.Logger
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -48,10 +47,8 @@ type Runner struct {
 	// roleSemaphore is held while a role hook runs, also that of StartVMInRole.
 	roleSemaphore         *semaphore.Weighted
 	startSlots, killSlots *semaphore.Weighted
-	// reportChanges holds a value while reportSaver has yet to save a change of the reports.
-	reportChanges chan struct{}
-	reportSaver   sync.WaitGroup
-	closeOnce     sync.Once
+	// saveMutex orders the writes of the file of reports. It is taken before mutex.
+	saveMutex sync.Mutex
 
 	mutex sync.Mutex
 	// pendingRoles holds at most an unplanned demotion and then one other change.
@@ -87,12 +84,11 @@ func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 	r := &Runner{
 		config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1),
 		startSlots: semaphore.NewWeighted(maxParallelCount), killSlots: semaphore.NewWeighted(maxParallelCount),
-		checks:        checkState{next: &pendingCheck{done: make(chan struct{})}, requests: make(chan struct{}, 1)},
-		reportChanges: make(chan struct{}, 1), failures: map[string]string{},
+		checks:           checkState{next: &pendingCheck{done: make(chan struct{})}, requests: make(chan struct{}, 1)},
+		failures:         map[string]string{},
 		GetRetryOffState: func() OffState { return OffState{} },
 	}
 	r.endOrphan()
-	r.openReportQueue()
 	return r
 }
 
@@ -141,23 +137,6 @@ func (r *Runner) CancelPromotion(ctx context.Context) error {
 	return nil
 }
 
-// NotifyDivergences queues reports for on_divergence. Reports that arrive while
-// it runs form its next batch, and those beyond maxQueuedReports are only counted.
-// The first call also passes on those that an earlier daemon has left.
-func (r *Runner) NotifyDivergences(reports ...divergence.Report) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.config.OnDivergence) == 0 || r.ctx.Err() != nil {
-		return
-	}
-	r.pendingReports.addReports(reports)
-	r.notifyReportChange()
-	if !r.isReporting {
-		r.isReporting = true
-		r.wait.Go(r.runDivergenceHooks)
-	}
-}
-
 // IsRoleHookRunning reports that on_promote or on_demote is running or queued for a role change.
 func (r *Runner) IsRoleHookRunning() bool {
 	r.mutex.Lock()
@@ -178,8 +157,6 @@ func (r *Runner) Close() {
 	r.cancel()
 	r.mutex.Unlock()
 	r.wait.Wait()
-	r.closeOnce.Do(func() { close(r.reportChanges) })
-	r.reportSaver.Wait()
 }
 
 func (r *Runner) queueRole(change roleChange) {
@@ -257,33 +234,6 @@ func (r *Runner) runRoleHook(attemptContext, retryContext context.Context, hook 
 		return errInterrupted
 	}
 	return r.runWithRetries(attemptContext, retryContext, "role", r.withRoleRecord(hook))
-}
-
-func (r *Runner) runDivergenceHooks() {
-	for {
-		r.mutex.Lock()
-		batch := r.pendingReports
-		if len(batch.Divergences) == 0 || r.ctx.Err() != nil {
-			r.isReporting = false
-			r.mutex.Unlock()
-			return
-		}
-		r.runningReports, r.pendingReports = batch, reportBatch{}
-		r.mutex.Unlock()
-
-		input, err := json.Marshal(batch)
-		if err != nil {
-			r.recordResult(divergenceEvent, divergenceEvent, err)
-		} else { // ListFailures and the log carry the error.
-			err = r.runWithRetries(r.ctx, r.ctx, divergenceEvent, invocation{event: divergenceEvent, arguments: r.config.OnDivergence, input: input})
-		}
-		if err == nil || r.ctx.Err() == nil {
-			r.mutex.Lock()
-			r.runningReports = reportBatch{}
-			r.mutex.Unlock()
-			r.notifyReportChange()
-		}
-	}
 }
 
 // runWithRetries kills the hook when attemptContext ends, and starts no retry after retryContext ends.

@@ -14,6 +14,7 @@ import (
 
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 )
 
 const waitForRelease = `until [ -e release ]; do sleep 0.01; done`
@@ -30,6 +31,10 @@ func newFixture(t *testing.T, script string) fixture {
 	hook := []string{"sh", "-c", `cd "$TWINDISK_RUN_DIRECTORY"; ` + script, "hook", "$(literal) *"}
 	cfg.OnPromote, cfg.OnDemote, cfg.OnDivergence = hook, hook, hook
 	runner := NewRunner(cfg, slog.New(slog.DiscardHandler))
+	disk, err := store.NewDisk()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, disk.Close()) })
+	runner.OpenReportQueue(disk)
 	t.Cleanup(runner.Close)
 	return fixture{runner, t}
 }

@@ -283,6 +283,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		return options, err
 	}
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
+	n.frontend.vms.hooks.OpenReportQueue(options.Files)
 	options.Witness, options.Frontend = n.witness, n.frontend
 	return options, nil
 }

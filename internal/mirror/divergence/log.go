@@ -118,15 +118,16 @@ func (l *Log) replayFile(content logFile) {
 	}
 }
 
-// Add stores reports durably, and returns those that are more than a repeat of
-// stored ones other than their provisional report, with FirstBlock and BlockCount filled. It blocks. After a write
-// error the reports stay in memory, and the next Add or Resolve writes them. An
-// invalid report gives an error, and does not affect the others.
-func (l *Log) Add(reports []Report) (added []Report, err error) {
+// Add stores reports durably, and returns those that are more than a repeat of stored ones other than their provisional
+// report, with FirstBlock and BlockCount filled. It blocks. announce gets those before the write, so that a crash
+// cannot leave a stored report unannounced. After a write error the reports stay in memory, and the next Add or Resolve
+// writes them. An invalid report gives an error, and does not affect the others.
+func (l *Log) Add(reports []Report, announce func([]Report)) (added []Report, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	added, err = l.applyReports(reports)
 	added = l.finalizeProvisional(reports, added)
+	announce(added)
 	return added, errors.Join(err, l.writeChanges())
 }
 

@@ -68,7 +68,7 @@ func openLog(t *testing.T, files *memoryFiles) *Log {
 }
 
 func addReports(t *testing.T, log *Log, reports ...Report) []Report {
-	added, err := log.Add(reports)
+	added, err := log.Add(reports, func([]Report) {})
 	require.NoError(t, err)
 	return added
 }
@@ -128,7 +128,7 @@ func TestReportsSurviveWriteError(t *testing.T) {
 		require.Len(t, log.List(), 1, "List does not wait for the write")
 		return fs.ErrPermission
 	}
-	added, err := log.Add([]Report{newReport(0, 1, 1, false)})
+	added, err := log.Add([]Report{newReport(0, 1, 1, false)}, func([]Report) {})
 	require.ErrorIs(t, err, fs.ErrPermission)
 	files.onWrite = func() error { return nil }
 	addReports(t, log)
@@ -136,7 +136,7 @@ func TestReportsSurviveWriteError(t *testing.T) {
 }
 
 func TestInvalidReportDoesNotAffectOthers(t *testing.T) {
-	added, err := openLog(t, newMemoryFiles()).Add([]Report{newReport(-1, 1, 1, false), newReport(0, 1, 1, false)})
+	added, err := openLog(t, newMemoryFiles()).Add([]Report{newReport(-1, 1, 1, false), newReport(0, 1, 1, false)}, func([]Report) {})
 	require.ErrorContains(t, err, "invalid range")
 	require.Len(t, added, 1)
 }
@@ -173,4 +173,16 @@ func TestSpansOfAnIncompleteLogSupersedeNoLaterReport(t *testing.T) {
 	addReports(t, receiver, sender.ListSpans()...)
 	_, unrepaired := receiver.Count()
 	require.Equal(t, 1, unrepaired)
+}
+
+func TestReportIsAnnouncedBeforeItIsStored(t *testing.T) {
+	files, damage := newMemoryFiles(), newReport(4, 4, 1, false)
+	var announced []Report
+	_, err := openLog(t, files).Add([]Report{damage}, func(added []Report) {
+		announced = added
+		require.Empty(t, openLog(t, files).List())
+	})
+	require.NoError(t, err)
+	require.Equal(t, []Report{damage}, announced)
+	require.Equal(t, []Report{damage}, openLog(t, files).List())
 }
