@@ -9,3 +9,5 @@
 | `TestStoreNeedsNoFreeSpace` | The sparse volume's blocks are written, and written back, before the disk fills | `State.Allocate` no longer exists. A new test covers segments that were never written back |
 | `TestTableMatchesModel` | One encoding runs at a time, and ends before `Close` | `State` never overlaps them, so the table's queue of flushes is gone |
 | `volumestate`'s random histories | Seven steps of eight change a set by ranges, and the rest by whole sets | Only the former make a delta now |
+| The model's check of listings | It calls `ListPossibleData`. With faults it requires that no data is missed, instead of that no other block is listed | `ListNonZero` had no caller. The remaining function lists lost checksums too |
+| `TestFailedWriteBackKeepsSumsAndIsRetried`, `TestCongestionBoundsMemory` | They poll `IsCongested` | `OnCongestionCleared` is gone |

@@ -6,7 +6,7 @@ package checksum
 const (
 	// maxBatchCount bounds the sums in a batch, and maxBatchedBlockCount the blocks of an update that joins one.
 	maxBatchCount, maxBatchedBlockCount = 16, 2
-	// minBatchBudget is the smallest Cache.softLimit that leaves room for what a batch adds at once.
+	// minBatchBudget is the smallest soft limit of a Cache that leaves room for what a batch adds at once.
 	minBatchBudget = 64 << 10
 	runsPerLine    = 64 / runSize
 )

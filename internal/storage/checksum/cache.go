@@ -6,12 +6,14 @@ import (
 	"sync/atomic"
 )
 
-// DefaultCacheSize is the default memory budget of a node, in bytes.
-const DefaultCacheSize = 128 << 20
+// DefaultCacheSize is the memory budget of a node with up to 4 TB, in bytes, and MaxDefaultCacheSize that of any.
+const DefaultCacheSize, MaxDefaultCacheSize = 128 << 20, 1 << 30
 
 const (
 	// maxWriteBackRequests is the write-back concurrency as memory reaches its limit.
 	maxWriteBackRequests = 16
+	// runBytesPerSegment lets a write-back of 128 KiB store about 500 updates.
+	runBytesPerSegment = 2 << 10
 	// maxSpareArrays bounds the unused run arrays that are kept per capacity.
 	maxSpareArrays = 8
 )
@@ -27,9 +29,10 @@ var runCapacities = [...]int{
 // exceed half of it, and congest the tables at five eighths. The rest is left for
 // the page states, which take 4.5 MiB per TiB of written-back segments.
 type Cache struct {
-	lines                lineCache
-	softLimit, hardLimit int64
-	runBytes             atomic.Int64
+	lines                      lineCache
+	minSoftLimit, maxSoftLimit int64
+	// segmentCount counts the segments of all volumes, and runBytes is the size of their runs.
+	segmentCount, runBytes atomic.Int64
 	// The pools hold *pageRead and *merge objects with their I/O buffers.
 	pageReads, merges sync.Pool
 
@@ -42,9 +45,21 @@ type Cache struct {
 }
 
 // NewCache returns a budget of sizeBytes. Memory is allocated on demand.
-func NewCache(sizeBytes int64) *Cache {
-	return &Cache{lines: makeLineCache(sizeBytes / 4), softLimit: sizeBytes / 2, hardLimit: sizeBytes/2 + sizeBytes/8 + 1}
+func NewCache(sizeBytes int64) *Cache { return NewGrowingCache(sizeBytes, sizeBytes) }
+
+// NewGrowingCache returns a budget whose share for runs follows the total size of the volumes, within the given bounds.
+func NewGrowingCache(minSizeBytes, maxSizeBytes int64) *Cache {
+	c := &Cache{lines: makeLineCache(minSizeBytes / 4), minSoftLimit: minSizeBytes / 2, maxSoftLimit: maxSizeBytes / 2}
+	c.merges.New = newMerge
+	return c
 }
+
+// getSoftLimit returns the size of the runs above which they are written back.
+func (c *Cache) getSoftLimit() int64 {
+	return min(max(c.segmentCount.Load()*runBytesPerSegment, c.minSoftLimit), c.maxSoftLimit)
+}
+
+func (c *Cache) isFull() bool { return c.runBytes.Load() > c.getSoftLimit()*5/4+1 }
 
 func (c *Cache) addTable(table *Table) {
 	c.mutex.Lock()
@@ -58,6 +73,7 @@ func (c *Cache) removeTable(table *Table) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.tables = slices.DeleteFunc(c.tables, func(other *Table) bool { return other == table })
+	c.segmentCount.Add(-table.intentOffset / SegmentSize)
 }
 
 // resizeRuns moves runs to the smallest array that holds capacity runs, or frees it for 0.
@@ -97,13 +113,14 @@ func (c *Cache) selectTable() (best *Table) {
 // requestWriteBack asks a table to write one segment back, if runs exceed the soft limit. That table
 // may be idle. Because only growth causes requests, write-back proceeds at the rate of the updates.
 func (c *Cache) requestWriteBack() {
-	excess := c.runBytes.Load() - c.softLimit
+	softLimit := c.getSoftLimit()
+	excess := c.runBytes.Load() - softLimit
 	if excess <= 0 {
 		return
 	}
 	c.mutex.Lock()
 	var best *Table
-	if c.requestCount <= min(maxWriteBackRequests, maxWriteBackRequests*excess/(c.hardLimit-c.softLimit)) {
+	if c.requestCount <= min(maxWriteBackRequests, maxWriteBackRequests*excess/(softLimit/4+1)) {
 		best = c.selectTable()
 	}
 	if best != nil {
@@ -113,7 +130,7 @@ func (c *Cache) requestWriteBack() {
 	}
 	c.mutex.Unlock()
 	if best != nil {
-		best.executor.Post(best.onRequest)
+		best.scheduler.Post(best.onRequest)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,8 @@ type costFile struct {
 }
 
 func (h *costHost) Post(callback func()) { h.callbacks = append(h.callbacks, callback) }
+
+func (h *costHost) Defer(callback func()) { h.Post(callback) }
 
 func (h *costHost) Offload(work, done func()) {
 	h.completions = append(h.completions, func() {
@@ -166,6 +169,7 @@ func (r *costRun) measurePhase(b *testing.B, name string, writeCount int) {
 
 func measureCost(b *testing.B, profile string, open func(file costFile) costTable) *costRun {
 	run := &costRun{host: &costHost{templateBuffer: make(page, pageSize)}, random: rand.New(rand.NewPCG(1, 2))}
+	run.host.scheduler = task.NewScheduler(run.host)
 	run.host.templateBuffer.fillSums(0, sumsPerPage, 1)
 	if profile == "peak" {
 		run.zipf = rand.NewZipf(run.random, 1.1, 1, benchmarkVolumeBlocks)
@@ -181,11 +185,16 @@ func measureCost(b *testing.B, profile string, open func(file costFile) costTabl
 
 // BenchmarkCost measures full volumes, starting with an empty cache. Run it with -benchtime 1x.
 func BenchmarkCost(b *testing.B) {
-	for _, profile := range []string{"peak", "uniform"} {
-		b.Run(profile, func(b *testing.B) {
+	// The small cache relates to 4 TB as one of DefaultCacheSize does to 30 TB.
+	for _, name := range []string{"peak", "uniform", "peak-small", "uniform-small"} {
+		b.Run(name, func(b *testing.B) {
+			profile, isSmall := strings.CutSuffix(name, "-small")
 			cache := NewCache(DefaultCacheSize)
+			if isSmall {
+				cache = NewCache(DefaultCacheSize * 4 / 30)
+			}
 			run := measureCost(b, profile, func(file costFile) costTable {
-				table, _ := Open([2]store.File{file, file}, file.costHost, cache, testVolumeID, nil)
+				table, _ := Open([2]store.File{file, file}, file.scheduler, cache, testVolumeID, nil)
 				table.generation = 1
 				for index := range benchmarkVolumeBlocks/blocksPerSegment + 1 {
 					stored := &segment{index: int32(index)}
@@ -198,7 +207,7 @@ func BenchmarkCost(b *testing.B) {
 			})
 			start, summarySize := time.Now(), 0
 			for _, table := range cache.tables {
-				task.NewScheduler(run.host).Go(func(t *task.Task) { summary := table.AppendSummary(t, nil); summarySize += len(summary) })
+				run.host.runTask(func(t *task.Task) { summary := table.AppendSummary(t, nil); summarySize += len(summary) })
 			}
 			run.host.drainCallbacks()
 			b.Logf("flush: %v, summaries %d MiB, longest callback %v", time.Since(start), summarySize>>20, slices.Max(run.host.callbackTimes))

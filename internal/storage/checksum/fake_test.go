@@ -16,13 +16,14 @@ var errInjected = errors.New("injected I/O error")
 
 // fakeHost is an executor with two files. It completes operations in a random order.
 type fakeHost struct {
-	random   *rand.Rand
-	posted   []func()
-	inFlight []func()
-	timers   []func()
-	now      time.Duration
-	files    [fileCount]*fakeFile
-	opCounts map[store.Kind]int
+	random    *rand.Rand
+	scheduler *task.Scheduler
+	posted    []func()
+	inFlight  []func()
+	timers    []func()
+	now       time.Duration
+	files     [fileCount]*fakeFile
+	opCounts  map[store.Kind]int
 }
 
 // fakeFile tears reads that overlap writes, and loses unsynced pages in a power loss.
@@ -37,6 +38,7 @@ type fakeFile struct {
 
 func newFakeHost(seed uint64) *fakeHost {
 	host := &fakeHost{random: rand.New(rand.NewPCG(seed, 0)), opCounts: map[store.Kind]int{}}
+	host.scheduler = task.NewScheduler(host)
 	for index := range host.files {
 		host.files[index] = &fakeFile{host: host, pages: map[int64][]byte{}, synced: map[int64][]byte{}}
 	}
@@ -54,7 +56,7 @@ func (h *fakeHost) After(_ time.Duration, callback func()) { h.timers = append(h
 func (h *fakeHost) Now() time.Duration                     { return h.now }
 
 // runTask returns when body first waits.
-func (h *fakeHost) runTask(body func(t *task.Task)) { task.NewScheduler(h).Go(body) }
+func (h *fakeHost) runTask(body func(t *task.Task)) { h.scheduler.Go(body) }
 
 // expireTimers advances the clock, and posts the callback of every timer.
 func (h *fakeHost) expireTimers() {
@@ -143,7 +145,8 @@ func (h *fakeHost) runUntilIdle() {
 
 // crash drops all callbacks. After a power loss, each unsynced page is old, new or torn.
 func (h *fakeHost) crash(isPowerLoss bool) {
-	h.posted, h.inFlight, h.timers = nil, nil, nil
+	h.scheduler.Abandon()
+	h.posted, h.inFlight, h.timers, h.scheduler = nil, nil, nil, task.NewScheduler(h)
 	for _, file := range h.files {
 		if isPowerLoss {
 			file.dropUnsyncedPages()

@@ -28,8 +28,12 @@ func GetIntentOffset(blockCount int64) int64 {
 	return (blockCount + blocksPerSegment - 1) / blocksPerSegment * SegmentSize
 }
 
-// SetBlockCount enables the intents, which must be allocated. A later call may only raise blockCount.
-func (t *Table) SetBlockCount(blockCount int64) { t.intentOffset = GetIntentOffset(blockCount) }
+// SetBlockCount enables the intents, which must be allocated, and raises the cache's budget. A later call may only raise blockCount.
+func (t *Table) SetBlockCount(blockCount int64) {
+	previousOffset := t.intentOffset
+	t.intentOffset = GetIntentOffset(blockCount)
+	t.cache.segmentCount.Add((t.intentOffset - previousOffset) / SegmentSize)
+}
 
 func (p page) getIntentEntry(pageInSegment int) []byte {
 	return p[pageHeaderSize+pageInSegment*intentEntrySize:][:intentEntrySize]
@@ -60,12 +64,10 @@ func (m *merge) buildIntents() {
 }
 
 // writeIntent ignores errors, because the pages are better stored without an intent than not at all.
-func (t *Table) writeIntent(fileIndex int, intent page, done func()) {
-	if t.intentOffset == 0 || intent == nil {
-		done()
-		return
+func (t *Table) writeIntent(current *task.Task, file store.File, intent page) {
+	if t.intentOffset != 0 {
+		_ = runOp(current, file, store.Op{Kind: store.Write, Offset: t.intentOffset, Data: intent, IsDurable: true})
 	}
-	t.files[fileIndex].Submit(&store.Op{Kind: store.Write, Offset: t.intentOffset, Data: intent, IsDurable: true, OnDone: done})
 }
 
 // isTorn reports whether each sector of p is one of the two that an intent's entry names.
@@ -83,20 +85,16 @@ func (p page) isTorn(entry []byte) bool {
 // precedes any lookup or update. A page that it cannot read or write stays damaged.
 func (t *Table) RepairTornPages(current *task.Task) {
 	for _, file := range t.files {
-		run := func(op *store.Op) error {
-			current.Await(func(resume func()) { op.OnDone = resume; file.Submit(op) })
-			return op.Err
-		}
 		// A process that has crashed may have left writes that a power loss can still tear.
-		_ = run(&store.Op{Kind: store.Sync})
+		_ = runOp(current, file, store.Op{Kind: store.Sync})
 		intent := page(allocatePages(1))
-		err := run(&store.Op{Kind: store.Read, Offset: t.intentOffset, Data: intent})
+		err := runOp(current, file, store.Op{Kind: store.Read, Offset: t.intentOffset, Data: intent})
 		segmentIndex := binary.LittleEndian.Uint64(intent[originOffset:])
 		if err != nil || !intent.isValid(t.tableID, intentPageIndex, 1) || segmentIndex >= maxSegmentCount {
 			continue
 		}
 		copies := pageCopies{buffer: allocatePages(pagesPerSegment)}
-		current.Await(func(resume func()) { copies.readSpan(file, pageSpan{int(segmentIndex), 0, pagesPerSegment}, resume) })
+		copies.readSpan(current, file, pageSpan{int(segmentIndex), 0, pagesPerSegment})
 		for index := range pagesPerSegment {
 			content, entry := copies.getPage(index), intent.getIntentEntry(index)
 			pageIndex, generation := int(segmentIndex)*pagesPerSegment+index, binary.LittleEndian.Uint64(entry)
@@ -105,7 +103,7 @@ func (t *Table) RepairTornPages(current *task.Task) {
 			}
 			copy(content[generationOffset:pageHeaderSize], entry)
 			content.writeHeader(t.tableID, pageIndex, generation)
-			_ = run(&store.Op{Kind: store.Write, Offset: int64(pageIndex) * pageSize, Data: content, IsDurable: true})
+			_ = runOp(current, file, store.Op{Kind: store.Write, Offset: int64(pageIndex) * pageSize, Data: content, IsDurable: true})
 		}
 	}
 }

@@ -13,7 +13,7 @@ const (
 	// localityLineCount is the number of cached lines of a page at which a further
 	// miss caches the whole page.
 	localityLineCount = 3
-	// maxListSteps bounds the segments, pages and runs that one ListNonZero call visits.
+	// maxListSteps bounds the segments, pages and runs that one listing visits.
 	maxListSteps = 4096
 )
 
@@ -70,7 +70,7 @@ func (l *Lookup) fillSums(content page, isUnreadable bool) bool {
 		} else if needsPage, isConditional := target.inspectRuns(offset, offset+len(sums)); needsPage {
 			// During a write-back the cache may hold the next version of the page. Applying
 			// the runs to it again is harmless, except for zeroIfUnknown.
-			if isConditional && table.isWritingBack(target) ||
+			if isConditional && table.isRewriting(target) ||
 				!table.cache.lines.readSums(table.cacheID, pageIndex, state.generation, sums, entry) {
 				table.fetchPage(pageIndex, l)
 				return false
@@ -92,37 +92,26 @@ func (t *Table) cacheLines(pageIndex int, content page, first, end int) {
 	}
 }
 
-// listing is one call of ListNonZero or ListPossibleData.
+// listing is one call of ListPossibleData.
 type listing struct {
 	table            *Table
 	first, next, end int64
 	limit            int
 	extents          []block.Extent
 	done             func(extents []block.Extent, end int64)
-	includesLost     bool
 }
 
-// ListNonZero passes to done at most limit sorted byte extents of the blocks whose
-// sum is not Zero, Unknown or Lost. They are complete for the blocks [first, end),
-// where first < end <= first+count. It reads at most one page, and caches nothing.
-// count and limit must be positive.
-func (t *Table) ListNonZero(first, count int64, limit int, done func(extents []block.Extent, end int64)) {
-	t.startListing(first, count, limit, false, done)
-}
-
-// ListPossibleData is ListNonZero that also lists the blocks whose sum is Lost.
+// ListPossibleData passes to done at most limit sorted byte extents of the blocks whose sum is neither
+// Zero nor Unknown. They are complete for the blocks [first, end), where first < end <= first+count.
+// It reads at most one page, and caches nothing. count and limit must be positive.
 func (t *Table) ListPossibleData(first, count int64, limit int, done func(extents []block.Extent, end int64)) {
-	t.startListing(first, count, limit, true, done)
-}
-
-func (t *Table) startListing(first, count int64, limit int, includesLost bool, done func(extents []block.Extent, end int64)) {
 	checkRange(first, count)
 	if count == 0 || limit <= 0 {
 		panic(fmt.Sprintf("checksum: a listing requires a positive count and limit, got %d and %d", count, limit))
 	}
-	list := &listing{table: t, first: first, next: first, end: first + count, limit: limit, done: done, includesLost: includesLost}
+	list := &listing{table: t, first: first, next: first, end: first + count, limit: limit, done: done}
 	t.operationCount++
-	t.executor.Post(func() { list.resume(nil, false) })
+	t.scheduler.Post(func() { list.resume(nil, false) })
 }
 
 func (l *listing) resume(content page, _ bool) {
@@ -176,7 +165,7 @@ func (l *listing) addBlocks(count int64, sum Sum) {
 	if l.next == l.end {
 		return
 	}
-	if sum != Zero && sum < Lost || sum == Lost && l.includesLost {
+	if sum != Zero && sum != Unknown {
 		last := len(l.extents) - 1
 		switch {
 		case last >= 0 && l.extents[last].Offset+l.extents[last].Length == l.next*block.Size:

@@ -46,7 +46,7 @@ type mergeResult struct {
 	dropsConditional bool
 }
 
-func newMerge() *merge {
+func newMerge() any {
 	m := &merge{intents: [fileCount]page{allocatePages(1), allocatePages(1)}}
 	for _, copies := range []*pageCopies{&m.copies[0], &m.copies[1], &m.output} {
 		copies.buffer = allocatePages(pagesPerSegment)

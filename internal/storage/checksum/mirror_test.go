@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/envelope"
 )
@@ -34,7 +35,7 @@ func failOperations(kind store.Kind, files ...*fakeFile) (clearFault func()) {
 
 func scrubTable(host *fakeHost, table *Table) (err error) {
 	err = errInjected
-	table.Scrub(0, maxBlockCount, func(result error) { err = result })
+	host.runTask(func(t *task.Task) { err = table.Scrub(t, 0, maxBlockCount) })
 	host.runUntilIdle()
 	return err
 }
@@ -121,18 +122,16 @@ func TestFailedWriteBackKeepsSumsAndIsRetried(t *testing.T) {
 		table := openTable(t, host, NewCache(0), writeStoredPages(t, host))
 		clearFault := failOperations(kind, host.files[:]...)
 		table.Set(5, []Sum{6})
-		isCleared := false
-		table.OnCongestionCleared(func() { isCleared = true })
 		host.runUntilIdle()
 		require.ErrorIs(t, table.GetWriteBackError(), errInjected)
-		require.False(t, isCleared)
+		require.True(t, table.IsCongested())
 		for _, candidate := range []*Table{table, openTable(t, host, NewCache(1<<20), flushTable(host, table))} {
 			require.Equal(t, []Sum{1, 6}, []Sum{lookUpSum(host, candidate, 0), lookUpSum(host, candidate, 5)})
 		}
 		clearFault()
 		host.expireTimers()
 		host.runUntilIdle()
-		require.True(t, isCleared)
+		require.False(t, table.IsCongested())
 		require.NoError(t, table.GetWriteBackError())
 	}
 }
@@ -177,7 +176,7 @@ func TestFormat1TableOpensWithoutAMirror(t *testing.T) {
 	host := newFakeHost(1)
 	host.files[0].pages = map[int64][]byte{0: pages[:pageSize], pageSize: pages[pageSize:]}
 	original := maps.Clone(host.files[0].pages)
-	table, err := Open(host.getFiles(), host, NewCache(1<<20), 12345, summary)
+	table, err := Open(host.getFiles(), host.scheduler, NewCache(1<<20), 12345, summary)
 	require.NoError(t, err)
 	for index, expected := range map[int64]Sum{0: 1, 1: Unknown, 2: Zero, sumsPerPage: 2} {
 		require.Equal(t, expected, lookUpSum(host, table, index))

@@ -58,14 +58,14 @@ func newModel(t *testing.T, seed uint64) *model {
 
 func (m *model) openTable() {
 	var err error
-	m.table, err = Open(m.host.getFiles(), m.host, NewCache(1<<(8+m.host.random.IntN(13))), testVolumeID, m.summary)
+	m.table, err = Open(m.host.getFiles(), m.host.scheduler, NewCache(1<<(8+m.host.random.IntN(13))), testVolumeID, m.summary)
 	require.NoError(m.t, err)
 	for _, changes := range m.changes {
 		require.NoError(m.t, m.table.ApplyChanges(changes))
 	}
 	m.table.RecordChanges()
 	m.table.SetBlockCount(modelBlockCount)
-	task.NewScheduler(m.host).Go(m.table.RepairTornPages)
+	m.host.runTask(m.table.RepairTornPages)
 	m.host.runUntilIdle()
 	if m.host.random.IntN(2) == 0 {
 		m.table.LimitSummary(1)
@@ -151,7 +151,7 @@ func (m *model) checkListing() {
 		require.True(m.t, m.table.HasUnknown(int64(first), int64(end-first)))
 	}
 	limit := 1 + m.host.random.IntN(20)
-	m.table.ListNonZero(int64(first), int64(end-first), limit, func(extents []block.Extent, listEnd int64) {
+	m.table.ListPossibleData(int64(first), int64(end-first), limit, func(extents []block.Extent, listEnd int64) {
 		require.True(m.t, first < int(listEnd) && int(listEnd) <= end && len(extents) <= limit)
 		isListed := make([]bool, int(listEnd)-first)
 		for _, extent := range extents {
@@ -160,7 +160,8 @@ func (m *model) checkListing() {
 			}
 		}
 		for index, actual := range isListed {
-			if actual != isNonZero(m.expected[first+index]) && (m.isExact || actual) {
+			// After a fault any block may be Lost and so listed, or Unknown in place of Zero. No data may be missed.
+			if expected := isNonZero(m.expected[first+index]); actual != expected && (m.isExact || expected) {
 				m.t.Fatalf("block %d with sum %#x: listed is %t", first+index, m.expected[first+index], actual)
 			}
 		}
@@ -194,7 +195,7 @@ func (m *model) restartCleanly() {
 	m.startFlush()
 	m.finishFlush()
 	isClosed := false
-	m.table.Close(func() { isClosed = true; require.Empty(m.t, m.host.inFlight) })
+	m.host.runTask(func(t *task.Task) { m.table.Close(t); isClosed = len(m.host.inFlight) == 0 })
 	m.host.runUntilIdle()
 	require.True(m.t, isClosed)
 	require.Zero(m.t, m.table.cache.runBytes.Load())
@@ -241,7 +242,7 @@ func (m *model) runOperations(injectFault func()) {
 		case choice < 640:
 			m.host.expireTimers()
 		case choice < 643:
-			m.table.Scrub(0, modelBlockCount, func(error) {})
+			m.host.runTask(func(t *task.Task) { _ = m.table.Scrub(t, 0, modelBlockCount) })
 		default:
 			for range m.host.random.IntN(8) {
 				m.host.runStep()
@@ -265,8 +266,7 @@ func TestTableMatchesModel(t *testing.T) {
 				lost := m.host.files[m.host.random.IntN(fileCount)]
 				lost.pages, lost.synced = map[int64][]byte{}, map[int64][]byte{}
 				m.recoverTable()
-				m.table.Scrub(0, modelBlockCount, func(err error) { require.NoError(m.t, err) })
-				m.host.runUntilIdle()
+				require.NoError(m.t, scrubTable(m.host, m.table))
 			})
 		},
 		"one failing and damaged file": func(m *model) {

@@ -37,8 +37,8 @@ type pageRead struct {
 // fetchPage resumes waiter after reading a stored page, or after its segment's write-back.
 func (t *Table) fetchPage(pageIndex int, waiter pageWaiter) {
 	target := t.segments[pageIndex/pagesPerSegment]
-	if t.isWritingBack(target) {
-		t.writeBack.addWaiter(pageIndex, waiter)
+	if t.isRewriting(target) {
+		t.rewrite.addWaiter(pageIndex, waiter)
 		return
 	}
 	for read := target.reads; read != nil; read = read.next {
@@ -138,8 +138,5 @@ func (r *pageRead) finishRead(content page, isUnreadable bool) {
 	*link = r.next
 	r.table, r.next, r.waiters = nil, nil, slices.Delete(r.waiters, 0, len(r.waiters))
 	table.cache.pageReads.Put(r)
-	if target.reads == nil && table.isWritingBack(target) {
-		table.writeBack.start()
-	}
 	table.finishOperation()
 }

@@ -7,29 +7,26 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/fifo"
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 )
-
-// urgentRunCount is the number of runs at which a segment is written back without
-// memory pressure. It bounds the time of an insertion.
-const urgentRunCount = 4096
 
 // Table holds the sums of one volume. Only its executor may use it, and its
 // callbacks run there, never inside the call that registers them. Ranges are in
 // blocks, and a range outside [0, 1<<32) panics.
 type Table struct {
-	// BeforeWriteBack, unless it is nil, precedes each write-back of runs, which fails if done receives an error.
-	BeforeWriteBack func(segmentIndex int64, done func(error))
+	// BeforeWriteBack, unless it is nil, precedes each write-back of runs, which fails if it does.
+	BeforeWriteBack func(current *task.Task, segmentIndex int64) error
 
 	batch batch
 	// usesBatch is false if the cache is too small for batches.
 	usesBatch bool
 
-	files    [fileCount]store.File
-	executor eventloop.Executor
-	cache    *Cache
+	files     [fileCount]store.File
+	scheduler *task.Scheduler
+	cache     *Cache
 	// intentOffset is 0 if write-backs store no intents.
 	intentOffset int64
 	// tableID is in every page. cacheID distinguishes the tables within cache.
@@ -42,9 +39,10 @@ type Table struct {
 	generation uint64
 	// dirty queues the segments with runs, oldest first, and urgent those with more
 	// than urgentRunCount. Both may contain segments that no longer qualify.
-	dirty, urgent []*segment
-	scratch       []run
-	changes       changes
+	dirty   fifo.Queue[*segment]
+	urgent  []*segment
+	scratch []run
+	changes changes
 	// runLimit is the size of the run arrays above which the table writes back without a request of the cache.
 	runLimit int64
 	// runBytes is the size of all run arrays, and arrayCount their number. The cache reads runBytes.
@@ -57,24 +55,22 @@ type Table struct {
 	// until finishRequest, and hasRequest from the call of onRequest.
 	isRequested, hasRequest bool
 	onRequest               func()
-	writeBack               *writeBack
-	congestionCallbacks     []func()
+	// isWriteBackBusy holds during a write-back, and for retryDelay after one has failed with writeBackErr.
+	isWriteBackBusy bool
+	writeBackErr    error
 	// writeBackCount counts the write-backs that have become durable.
 	writeBackCount uint64
 
-	// awaitsRetry holds for retryDelay after a write-back has failed with writeBackErr.
-	awaitsRetry    bool
-	writeBackErr   error
+	// rewrite is the write-back or repair that holds rewriteLock.
+	rewrite        *rewrite
+	rewriteLock    task.Mutex
 	hasSyncedFiles bool
+	nextRepairAt   time.Duration
 
-	repairs      []repair
-	wasRepairing bool
-	nextRepairAt time.Duration
-
-	// operationCount counts the reads, write-backs and listings that Close waits for.
+	// operationCount counts the reads, rewrites and listings that Close waits for. The end of each notifies changed.
 	operationCount                  int
+	changed                         task.Condition
 	isClosing                       bool
-	onClosed                        func()
 	hasLoggedLoss, hasLoggedIOError bool
 }
 
@@ -82,8 +78,8 @@ type Table struct {
 // summary every block is Zero, and newTableID becomes the ID that distinguishes the
 // table's pages from those of any other. Each of files holds every page, and either
 // may be empty or damaged. Open performs no I/O, and does not retain summary.
-func Open(files [2]store.File, executor eventloop.Executor, cache *Cache, newTableID uint64, summary []byte) (*Table, error) {
-	table := &Table{files: files, executor: executor, cache: cache, tableID: newTableID, usesBatch: cache.softLimit >= minBatchBudget}
+func Open(files [2]store.File, scheduler *task.Scheduler, cache *Cache, newTableID uint64, summary []byte) (*Table, error) {
+	table := &Table{files: files, scheduler: scheduler, cache: cache, tableID: newTableID, usesBatch: cache.getSoftLimit() >= minBatchBudget}
 	table.onRequest, table.runLimit = table.handleRequest, math.MaxInt32
 	if summary != nil {
 		if err := table.decodeSummary(summary); err != nil {
@@ -143,9 +139,9 @@ func (t *Table) fillSegment(part segmentRange, sum Sum) {
 		t.setSegment(part.index, zeroSegment)
 	case target.isShared() && isWhole:
 		t.setSegment(part.index, unknownSegment)
-	case isWhole && target.reads == nil && !t.isWritingBack(target):
+	case isWhole && target.reads == nil && !t.isRewriting(target):
 		target.runs, target.pages, target.background = target.runs[:0], nil, sum
-		t.shrinkRuns(target)
+		t.resizeRuns(target, 0)
 	default:
 		t.replaceRuns(part, []run{{uint16(part.first), uint16(part.end), sum}})
 		return
@@ -209,29 +205,33 @@ func (t *Table) CollectStoredSegments() *rangeset.Set {
 	return &indexes
 }
 
-// Close calls done once the lookups, listings, repairs and write-back in
-// progress are complete, and frees the table's memory. It stores nothing, does not close
-// the files, and cancels OnCongestionCleared. The table must not be used after the call.
-func (t *Table) Close(done func()) {
-	t.isClosing, t.onClosed, t.congestionCallbacks = true, done, nil
+// Close waits for the lookups, listings, repairs and write-back in progress, and frees the table's memory.
+// It stores nothing, and does not close the files. The table must not be used after the call.
+func (t *Table) Close(current *task.Task) {
+	t.isClosing = true
 	t.cache.removeTable(t)
-	if t.awaitsRetry {
-		t.finishRequest()
-	}
+	current.Yield() // A request of the cache may be posted.
+	t.finishRequest()
+	current.WaitUntil(&t.changed, func() bool { return t.operationCount == 0 })
+	t.releaseMemory()
+}
+
+func (t *Table) startOperation(body func(current *task.Task)) {
 	t.operationCount++
-	t.executor.Post(t.finishOperation)
+	t.scheduler.Go(func(current *task.Task) {
+		body(current)
+		t.finishOperation()
+	})
 }
 
 func (t *Table) finishOperation() {
-	if t.operationCount--; t.operationCount == 0 && t.isClosing {
-		t.releaseMemory()
-		t.onClosed()
-	}
+	t.operationCount--
+	t.changed.Notify()
 }
 
 func (t *Table) releaseMemory() {
 	t.cache.runBytes.Add(-t.runBytes.Swap(0))
-	t.segments, t.dirty, t.urgent, t.scratch = nil, nil, nil, nil
+	t.segments, t.dirty, t.urgent, t.scratch = nil, fifo.Queue[*segment]{}, nil, nil
 }
 
 func checkRange(first, count int64) {
@@ -270,13 +270,13 @@ func (t *Table) replaceRuns(part segmentRange, updates []run) {
 	if target := t.segments[part.index]; len(target.runs) > urgentRunCount && !target.isUrgent {
 		target.isUrgent = true
 		t.urgent = append(t.urgent, target)
-		t.startWriteBack()
+		t.StartWriteBack()
 	}
 	if hasGrown {
 		t.cache.requestWriteBack()
 	}
 	if hasGrown && t.exceedsRunLimit() {
-		t.startWriteBack()
+		t.StartWriteBack()
 	}
 }
 
@@ -314,11 +314,9 @@ func (t *Table) resizeRuns(target *segment, capacity int) {
 	t.arrayCount += int64(min(capacity, 1) - min(oldCapacity, 1))
 	if capacity > 0 && !target.isQueued {
 		target.isQueued = true
-		t.dirty = append(t.dirty, target)
+		t.dirty.Push(target)
 	}
 }
-
-func (t *Table) shrinkRuns(target *segment) { t.resizeRuns(target, len(target.runs)) }
 
 // GetRunCapacity returns the number of runs for which the table has memory.
 func (t *Table) GetRunCapacity() int64 { return t.runBytes.Load() / runSize }

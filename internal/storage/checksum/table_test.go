@@ -12,7 +12,7 @@ import (
 )
 
 func openTable(t testing.TB, host *fakeHost, cache *Cache, summary []byte) *Table {
-	table, err := Open(host.getFiles(), host, cache, testVolumeID, summary)
+	table, err := Open(host.getFiles(), host.scheduler, cache, testVolumeID, summary)
 	require.NoError(t, err)
 	return table
 }
@@ -57,7 +57,7 @@ func TestLargestVolumeNeedsNoIO(t *testing.T) {
 	var listed []block.Extent
 	first := int64(0)
 	for ; first < maxBlockCount; host.runUntilIdle() {
-		table.ListNonZero(first, maxBlockCount-first, 10, func(extents []block.Extent, end int64) {
+		table.ListPossibleData(first, maxBlockCount-first, 10, func(extents []block.Extent, end int64) {
 			listed, first = append(listed, extents...), end
 		})
 	}
@@ -109,19 +109,35 @@ func TestCongestionBoundsMemory(t *testing.T) {
 	const cacheSize = 256 << 10
 	host := newFakeHost(1)
 	table := openTable(t, host, NewCache(cacheSize), nil)
-	callbackCount := 0
+	congestionCount := 0
 	for range 100_000 {
 		table.Set(host.random.Int64N(100*blocksPerSegment), []Sum{1})
 		require.Less(t, table.cache.runBytes.Load(), int64(cacheSize*3/4))
 		if table.IsCongested() {
-			expectedCount := callbackCount + 1
-			table.OnCongestionCleared(func() { callbackCount++ })
-			for callbackCount < expectedCount {
+			congestionCount++
+			for table.StartWriteBack(); table.IsCongested(); {
 				require.True(t, host.runStep())
 			}
 		}
 	}
-	require.Positive(t, callbackCount)
+	require.Positive(t, congestionCount)
+}
+
+func TestBudgetFollowsTheVolumesWithinItsBounds(t *testing.T) {
+	host, cache := newFakeHost(1), NewGrowingCache(DefaultCacheSize, MaxDefaultCacheSize)
+	var tables []*Table
+	for tableCount, expectedMiB := range map[int]int64{27: 64, 200: 440, 400: 512} {
+		for len(tables) < tableCount {
+			tables = append(tables, openTable(t, host, cache, nil))
+			tables[len(tables)-1].SetBlockCount(100_000_000_000 / block.Size)
+			tables[len(tables)-1].SetBlockCount(150_000_000_000 / block.Size)
+		}
+		for ; len(tables) > tableCount; tables = tables[1:] {
+			host.runTask(tables[0].Close)
+			host.runUntilIdle()
+		}
+		require.Equal(t, expectedMiB, cache.getSoftLimit()>>20, "%d volumes", tableCount)
+	}
 }
 
 func TestFlushTerminatesUnderContinuousSets(t *testing.T) {
@@ -157,7 +173,7 @@ func TestHotBlocksNeedNoIOOrAllocation(t *testing.T) {
 func TestOpenRejectsInvalidSummary(t *testing.T) {
 	host := newFakeHost(1)
 	summary := writeStoredPages(t, host)
-	_, err := Open(host.getFiles(), host, NewCache(0), testVolumeID, summary[:len(summary)-1])
+	_, err := Open(host.getFiles(), host.scheduler, NewCache(0), testVolumeID, summary[:len(summary)-1])
 	require.ErrorIs(t, err, errTruncated)
 }
 
@@ -175,7 +191,7 @@ func FuzzSummaryAndPage(f *testing.F) {
 			content.writeHeader(testVolumeID, 0, content.getGeneration())
 		}
 		host.files[0].pages[0] = content
-		table, err := Open(host.getFiles(), host, cache, testVolumeID, payload)
+		table, err := Open(host.getFiles(), host.scheduler, cache, testVolumeID, payload)
 		if err != nil {
 			require.Zero(t, cache.runBytes.Load())
 			return

@@ -64,12 +64,12 @@ func (c *converter) compareImage(t *task.Task, v *oldVolume, blocks *rangeset.Se
 		return fmt.Errorf("its image %s is missing: %w", v.imagePath, ErrUnresolved)
 	}
 	tableFiles := [2]store.File{files[0], files[1]}
-	p.table, err = checksum.Open(tableFiles, c.scheduler.Executor, c.Checksums, 0, v.state.summary)
+	p.table, err = checksum.Open(tableFiles, c.scheduler, c.Checksums, 0, v.state.summary)
 	if err != nil {
 		return refuseCrashed("its checksum summary is invalid (%v)", err)
 	}
 	err = c.compareBlocks(t, p, blocks, consume)
-	t.Await(p.table.Close)
+	p.table.Close(t)
 	if err != nil {
 		return err
 	}

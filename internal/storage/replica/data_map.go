@@ -50,7 +50,7 @@ func (r *Replica) restoreSize(t *task.Task) (missing rangeset.Range, err error) 
 func (r *Replica) ScrubTable(t *task.Task, blocks rangeset.Range) {
 	const segmentBlocks = checksum.SegmentBlockCount
 	if first := (blocks.First + segmentBlocks - 1) / segmentBlocks * segmentBlocks; first < blocks.End() {
-		if err := t.AwaitError(func(done func(error)) { r.state.Table.Scrub(first, blocks.End()-first, done) }); err != nil {
+		if err := r.state.Table.Scrub(t, first, blocks.End()-first); err != nil {
 			r.store.options.Logger.Warn("cannot repair a copy of the checksum table", "path", r.Image.Path, "error", err)
 		}
 	}

@@ -74,7 +74,7 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 	}
 	token, table := r.Image.Stall.Begin(), r.state.Table
 	defer func() { r.Image.Stall.End(token) }()
-	table.OnCongestionCleared(func() {}) // It starts a write-back, which nothing else does for a table that was opened congested.
+	table.StartWriteBack()
 	hasProgress, deadline := table.ObserveProgress(), r.Now()+writeBackErrorDelay
 	for !r.HasRoom() {
 		switch {

@@ -404,8 +404,9 @@ func fillIrregularly(t *task.Task, s *State, blocks rangeset.Range) {
 		if index%16 == 0 {
 			s.Table.Set(index, []checksum.Sum{checksum.Sum(index + 1)})
 		}
-		if s.Table.IsCongested() {
-			t.Await(s.Table.OnCongestionCleared)
+		for s.Table.IsCongested() {
+			s.Table.StartWriteBack()
+			t.Sleep(time.Millisecond)
 		}
 	}
 }
@@ -414,8 +415,9 @@ func fillIrregularly(t *task.Task, s *State, blocks rangeset.Range) {
 func fillSums(t *task.Task, s *State, blocks rangeset.Range) {
 	for index := blocks.First; index < blocks.End(); index++ {
 		s.Table.Set(index, []checksum.Sum{checksum.Sum(index + 2)})
-		if s.Table.IsCongested() {
-			t.Await(s.Table.OnCongestionCleared)
+		for s.Table.IsCongested() {
+			s.Table.StartWriteBack()
+			t.Sleep(time.Millisecond)
 		}
 	}
 }
