@@ -72,13 +72,15 @@ func (c *imageSet) locateImages(t *task.Task, catalog metadata.Catalog, extraEnt
 	slices.Sort(paths)
 	paths = slices.Compact(paths)
 	infos, statErrors := map[string]store.Info{}, map[string]error{}
+	pathsByKey := map[string][]string{}
 	var anyStatErr error
 	var metadataInfo store.Info
 	_ = t.Offload(func() error {
 		metadataInfo, _ = c.Files.Stat(c.MetadataDirectory) // After an error it confirms no medium.
 		for _, path := range paths {
 			if info, err := c.Files.Stat(path); err == nil {
-				infos[path] = info
+				key := store.GetIdentityKey(info.Identity)
+				infos[path], pathsByKey[key] = info, append(pathsByKey[key], path)
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				statErrors[path], anyStatErr = err, err
 			}
@@ -88,7 +90,8 @@ func (c *imageSet) locateImages(t *task.Task, catalog metadata.Catalog, extraEnt
 	images, owners := map[uint64]Image{}, map[string]Entry{}
 	for _, entry := range entries {
 		image := Image{Path: c.getConfiguredPath(entry)}
-		matchingPaths := listMatchingPaths(c.getRecordedIdentity(entry), paths, infos)
+		identity := c.getRecordedIdentity(entry)
+		matchingPaths := listMatchingPaths(identity, pathsByKey[store.GetIdentityKey(identity.Identity)], infos)
 		image.isShared = len(matchingPaths) > 1
 		if len(matchingPaths) == 1 {
 			found := infos[matchingPaths[0]]
@@ -107,7 +110,7 @@ func (c *imageSet) locateImages(t *task.Task, catalog metadata.Catalog, extraEnt
 		image.IsNamed = entry.Paths[c.Self] != "" || image.IsDevice
 		image.isLinkedAtDefaultPath = entry.Paths[c.Self] == "" && (image.IsLink || image.IsDevice)
 		isBesideMetadata := !image.IsDevice && image.Medium == metadataInfo.Medium
-		image.isReattached = !isBesideMetadata && c.getRecordedIdentity(entry).IsReattached(image.Info)
+		image.isReattached = !isBesideMetadata && identity.IsReattached(image.Info)
 		images[entry.ID] = image
 	}
 	for id, image := range images {

@@ -123,11 +123,15 @@ func (i ImageIdentity) Matches(info Info) bool {
 
 // MatchesFile is Matches without the comparison of the devices that hold a file.
 func (i ImageIdentity) MatchesFile(info Info) bool {
-	// A reboot that renumbers the devices changes the ID of an XFS, which stands for the birth time before version 5.
-	recordedInode, _, _ := strings.Cut(i.Identity, ","+fileSystemPrefix)
-	currentInode, _, _ := strings.Cut(info.Identity, ","+fileSystemPrefix)
 	isOnSameDevice := IsFileIdentity(i.Identity) && i.Device == info.Device && info.Device != noDevice
-	return i.Identity == info.Identity || isOnSameDevice && recordedInode == currentInode
+	return i.Identity == info.Identity || isOnSameDevice && GetIdentityKey(i.Identity) == GetIdentityKey(info.Identity)
+}
+
+// GetIdentityKey returns a part that all matching identities have in common. It omits the ID of an XFS, which
+// stands for the birth time before version 5, and which a reboot that renumbers the devices changes.
+func GetIdentityKey(identity string) string {
+	key, _, _ := strings.Cut(identity, ","+fileSystemPrefix)
+	return key
 }
 
 // IsReattached reports that the identity was recorded in this boot on another disk than that of info, or before that
