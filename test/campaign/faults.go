@@ -205,6 +205,8 @@ var pairFaults = map[string]func(p *pair){
 	"isolate-long-timeout":        isolateWithLongTimeout,
 	"switchover":                  (*pair).switchOver,
 	"move-role":                   moveRoleRepeatedly,
+	"disturb-role-change":         disturbRoleChange,
+	"disturb-migration":           disturbMigration,
 	"kill-clients":                killClients,
 	"cancel-switchover":           cancelSwitchover,
 	"cancel-verify":               cancelVerify,

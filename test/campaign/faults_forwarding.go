@@ -3,6 +3,8 @@ package campaign
 import (
 	"context"
 	"fmt"
+	"sync"
+	"syscall"
 
 	"twindisk/internal/control/admin"
 )
@@ -33,6 +35,44 @@ func moveRoleRepeatedly(p *pair) {
 		moveRole(p)
 		p.sleepBetween(0, 100)
 	}
+}
+
+// disturbSoon injects a fault that loses no unsynced data within about maxDelay, and ends it.
+func disturbSoon(p *pair, maxDelay int) {
+	p.sleepBetween(0, maxDelay>>p.random.IntN(4))
+	wait := func() { p.sleepBetween(0, []int{300, 4500}[p.random.IntN(2)]) }
+	switch faultyNode := p.drawNode(); p.random.IntN(5) {
+	case 0:
+		p.stopDaemons(syscall.SIGKILL, faultyNode)
+		wait()
+		p.startNodes(faultyNode)
+	case 1:
+		pauseNode(p, faultyNode, wait)
+	case 2:
+		p.cutLink()
+		wait()
+	case 3:
+		p.cutWitness(bothDirections[p.random.IntN(2):], faultyNode)
+		p.cutLink()
+		wait()
+	case 4:
+		p.cutWitness(bothDirections[p.random.IntN(2):], p.nodes[:]...)
+		wait()
+	}
+	p.restoreNetwork()
+}
+
+// disturbRoleChange accepts either primary afterwards.
+func disturbRoleChange(p *pair) {
+	var command sync.WaitGroup
+	defer command.Wait()
+	target := p.drawNode()
+	command.Go(func() {
+		ctx, cancel := context.WithTimeout(p.ctx, operationTimeout)
+		defer cancel()
+		p.logger.Info("the role change has ended", "error", target.admin.Switchover(ctx, admin.RoleOnly))
+	})
+	disturbSoon(p, 80)
 }
 
 // attachOnSecondary gives the NBD writers of the secondary a URI, which fences those of the primary.

@@ -1,21 +1,15 @@
 package campaign
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
 	"twindisk/internal/control/admin"
-	"twindisk/internal/serve/vmstate"
 	"twindisk/internal/tools/guest/client"
 	"twindisk/test/history"
 )
@@ -72,7 +66,7 @@ func (p *pair) runBesideSavedVM(inject func()) {
 		expected = saveIsStale
 	}
 	p.runCommand(fmt.Sprintf("restore the VM, whose save has the validity %d", expected), func(ctx context.Context) error {
-		switch err := p.restoreVM(ctx); {
+		switch err := p.restoreVM(ctx, p.nodes[p.saves.random.IntN(2)]); {
 		case err == nil && expected == saveIsStale:
 			p.check(errors.New("stale-save: a VM was restored although its volume has changed since the save"))
 		case err == nil:
@@ -111,77 +105,17 @@ func (p *pair) discardSavedBlock(ctx context.Context, delay time.Duration) saveV
 }
 
 func (p *pair) saveVM(ctx context.Context) error {
-	return runQEMU(ctx, p.primary, nil, func(m *monitor) error {
-		m.execute(fmt.Sprintf(`migrate "exec:cat >'%s'"`, p.getSavePath()))
-		return m.requireOutput("info migrate", "completed")
-	})
+	vm := startQEMU(ctx, p.primary, savedVolume)
+	vm.execute(fmt.Sprintf(`migrate "exec:cat >'%s'"`, p.getSavePath()))
+	return vm.stop(vm.requireOutput("info migrate", "completed"))
 }
 
-// restoreVM succeeds if the restored VM can read its volume, for which it must claim that.
-func (p *pair) restoreVM(ctx context.Context) error {
-	return runQEMU(ctx, p.primary, []string{"-incoming", fmt.Sprintf("exec:cat '%s'", p.getSavePath())}, func(m *monitor) error {
-		for strings.Contains(m.execute("info status"), "inmigrate") {
-			time.Sleep(pollInterval)
-		}
-		m.execute("cont")
-		return m.requireOutput(fmt.Sprintf(`qemu-io disk "read %d 4k"`, savedBlockOffset), "read 4096/4096")
-	})
-}
-
-// monitor is the human monitor of a QEMU, whose errors appear in its output too.
-type monitor struct {
-	input      io.Writer
-	output     *bufio.Reader
-	transcript []byte
-}
-
-// readUntilPrompt also returns when QEMU has exited.
-func (m *monitor) readUntilPrompt() string {
-	start := len(m.transcript)
-	for !bytes.HasSuffix(m.transcript[start:], []byte("(qemu) ")) {
-		character, err := m.output.ReadByte()
-		if err != nil {
-			break
-		}
-		m.transcript = append(m.transcript, character)
+// restoreVM succeeds if the VM can read its volume on server, for which it must claim that.
+func (p *pair) restoreVM(ctx context.Context, server *node) error {
+	vm := startQEMU(ctx, server, savedVolume, "-incoming", fmt.Sprintf("exec:cat '%s'", p.getSavePath()))
+	for vm.isLoading() {
+		time.Sleep(pollInterval)
 	}
-	return string(m.transcript[start:])
-}
-
-func (m *monitor) execute(command string) string {
-	fmt.Fprintln(m.input, command) // The output shows that QEMU has exited.
-	return m.readUntilPrompt()
-}
-
-func (m *monitor) requireOutput(command, expected string) error {
-	if !strings.Contains(m.execute(command), expected) {
-		return fmt.Errorf("the output of %q lacks %q", command, expected)
-	}
-	return nil
-}
-
-// echoPattern matches the monitor's echo of its input.
-var echoPattern = regexp.MustCompile(`.*\x1b\[K`)
-
-// runQEMU runs a VM without a guest on savedVolume of server, until operate returns.
-func runQEMU(ctx context.Context, server *node, arguments []string, operate func(*monitor) error) error {
-	command := exec.CommandContext(ctx, "qemu-system-x86_64", append(arguments,
-		"-S", "-m", "8M", "-nodefaults", "-display", "none", "-monitor", "stdio",
-		"-object", vmstate.FormatObject(server.config.VMStateSocketPath()),
-		"-drive", "if=virtio,id=disk,format=raw,file=nbd+unix:///"+savedVolume+"?socket="+server.config.NBDSocketPath(),
-	)...)
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	command.Stderr = command.Stdout
-	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
-		return err
-	}
-	m := &monitor{input: input, output: bufio.NewReader(output)}
-	m.readUntilPrompt()
-	err := operate(m)
-	m.execute("quit") // The cat of a save holds the output open until it has written the whole file.
-	if err = errors.Join(err, command.Wait()); err != nil {
-		return fmt.Errorf("%w; QEMU has printed %q", err, echoPattern.ReplaceAll(m.transcript, nil))
-	}
-	return nil
+	vm.execute("cont")
+	return vm.stop(vm.requireOutput(fmt.Sprintf(`qemu-io disk "read %d 4k"`, savedBlockOffset), readSuccessText))
 }
