@@ -93,7 +93,8 @@ func migrateVMs(cmd *cobra.Command, node localNode, names []string) []migrationR
 			return nil
 		})
 	}
-	_ = group.Wait() // results has the errors.
+	_ = group.Wait()                          // results has the errors.
+	_, _ = node.readCurrentVMs(cmd.Context()) // The next command then sees where each VM is.
 	return results
 }
 

@@ -1,6 +1,6 @@
 # K21: gaps in access control
 
-**Suspected by** a model that compared the manual with the requirements. **State:** partly fixed.
+**Suspected by** a model that compared the manual with the requirements. **State:** fixed.
 
 **How it shows.** Three gaps were reproduced:
 
@@ -36,6 +36,8 @@ The group was also suspected of reaching `volume delete`, as the manual said. Th
 Tests: `TestEmptiedWitnessRefusesRemovedPair`, `TestRemovalOutlastsEveryCopyButOne`, `TestRevokedOperatorKeyIsRefusedOnEveryPort`, `TestRevokedMemberIsCutOffUntilItHasItsNewKey` and `TestNodesReplaceTheWitnessKeyWithoutARestart`.
 The campaign's relay, which is a test program and not in the package, still has no authentication.
 
-**Still open** for libvirt domains that share a user, by the verdict of [the review](../design/review-of-format-5.md#rows-that-left-the-known-issues). Every definition of 0.4.0 is one, and a `<seclabel>` is an option.
+**Closed for libvirt in 0.5.0.** The hook gives each domain without a static label a user of its own, and creates its account, from which libvirt takes the groups. A definition of 0.4.0 needs no change.
+The right of a user whom no hook lists now belongs to the process that has the volume, and no longer to its user. A domain that runs at the upgrade shares its user until its next start or `vms migrate`.
+Tests: `TestDomainReachesOnlyItsOwnVolumes`, with a system libvirtd, and `TestUserReachesOnlyTheVolumesOfItsVM`. [The CA can be replaced](../design/revocation.md#the-ca): `TestAuthorityIsReplacedWhileGuestWrites`.
 
-**Expected failure.** `K21-vms-of-one-user-share-volumes.py` reads a VM's volume as that VM's user. As another user, it is refused.
+Rejected, without a trial: a label without an account (QEMU needs three groups), records in `/run/userdb` (they need one more NSS module), and a pool of accounts (a migration needs the same ID on both nodes).

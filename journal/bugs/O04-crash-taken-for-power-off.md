@@ -18,6 +18,6 @@ libvirt knows the reason, but forgets a transient domain, so the hook would need
 `fd-store` could read the exit status from the stored socket while the daemon is down, and leave it in a file. That needs as recent a kernel, and a wait for the process to be reaped, and was not built.
 Before Linux 6.15, a paused VM that is ended and one that is killed leave the same: a stopped device, a closed socket and no process.
 
-**Tests.** `TestCrashIsAProblemAndPowerOffIsNot`, `TestKillOfAPausedVMIsACrash`, `TestVMsThatAnOperatorForcesOffAreNoProblem`, `TestVMWithoutHooksIsAWarning`.
+**Closed in 0.5.0.** [The shipped hooks tell the reason](../design/per-vm-hooks.md), and the node reads no exit status.
 
-**Expected failure.** `O04-paused-vm-killed-without-daemon.py` kills a paused VM while the daemon is down, and no problem names it. One names a VM that was running.
+**Tests.** `TestExitReasonIsKnownWithoutTheDaemon`, `TestCrashIsAProblemAndPowerOffIsNot`, `TestVMsThatAnOperatorForcesOffAreNoProblem`, `TestVMWithoutHooksIsAWarning`.

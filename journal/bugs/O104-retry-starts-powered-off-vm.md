@@ -8,11 +8,10 @@
 
 **Fix.** A retry also keeps off the VMs that have started since and have not crashed.
 
-**What remains.** A retry still starts a VM with only NBD disks that has exited without writing, because it looks like a QEMU that was stopped during a failed start.
+A retry still started a VM with only NBD disks that had exited without writing. That rule is gone, and per-VM hooks repeat only the start that has failed.
 
-**Tests.** `TestRetryOfPromotionStartsOnlyVMsThatFailedToStart`, `TestRetryOfPromotionGetsCurrentOffState` and `TestOnlyAWriteShowsThatAnNBDVMHasStarted`.
+**Tests.** `TestRetryOfPromotionStartsOnlyVMsThatFailedToStart`, `TestRetryOfPromotionGetsCurrentOffState` and `TestNBDVMThatExitsWithoutAWriteIsOff`.
 
 **Rejected.** Computing the first attempt's state again: a QEMU that opens its NBD disk and then fails would stay off, and the retry would succeed.
 
 **Wrong guess.** The rule about writes followed a script that seemed to show that fault, but only miscounted the processes. A QEMU that fails at a missing image counts as crashed without the rule.
-It stays for starts that end with an orderly disconnection, which were not reproduced.

@@ -1,4 +1,4 @@
-# O87: after an upgrade, the node does not know idle readers (partly open)
+# O87: after an upgrade, the node does not know idle readers
 
 **Found by** a model that tested the fixes of the hooks. After the upgrade from 009fd02, a domain with only a read-only disk is reported as having started none. One with a hot-plugged read-only disk is not suspended without quorum.
 With libvirtd down, that one survives a demotion, and one that has unplugged its read-only disk is killed. No reader can write.
@@ -9,6 +9,7 @@ With libvirtd down, that one survives a demotion, and one that has unplugged its
 
 **Test.** `TestRunningNBDVMThatTheNodeDoesNotKnowIsNotWaiting`.
 
-**Open.** The other faults. Asking libvirt about every QEMU process would find the hot-plugged disk, but adds a query for each unrelated domain to every check and suspension. With libvirtd down, the node has no source for the answer.
+**Fix** of the missed suspension. The hook also asks libvirt about each process whose domain has a definition. One without a definition is not started on the peer, so it has no second instance.
+While libvirtd is down, the hook still knows only what the node and the command line tell, as the manual says.
 
-**Expected failure.** `O87-upgrade-forgets-idle-reader.py` shows a hot-plugged reader that is not suspended, which needs the upgrade.
+**Test.** `TestDefinedDomainWithAHotPluggedDiskIsSuspendedAlthoughTheNodeDoesNotKnowIt`.

@@ -8,6 +8,6 @@
 
 **Fix.** The daemon first kills any `on_promote`, drops its retries, and answers once no role hook runs.
 
-**What remains,** by reading: a promotion or a `vms start` that begins during the command still starts VMs.
+A promotion or a `vms start` that began during the command still started VMs. The command now holds a lock, under which no `on_promote` begins.
 
-**Test.** `TestCancelledPromotionIsNotRetried`.
+**Tests.** `TestCancelledPromotionIsNotRetried`, `TestNoVMStartsDuringAStopOfAll`.

@@ -12,6 +12,6 @@ An inherited lock, as for `suspend`, was rejected: the VMs would inherit it too.
 
 **Cost.** A hung `on_demote` delays a stop of the daemon by up to `hook_timeout`.
 
-**What remains,** by reading: the other hooks have no timeout after a crash, and a crash between a hook's start and its record leaves it unknown.
+**In the package,** the hook service runs every hook, so its timeout outlasts the daemon: `TestServiceKillsACancelledOrSlowHook`. Without the service, only a role hook has a timeout after a crash.
 
 **Tests.** `TestNext*` and `TestCloseLetsDemotionFinishItsAttempt` in `internal/hooks`.

@@ -37,9 +37,8 @@ so hooks that look for `TWINDISK_NBD_SOCKET` in a command line still find it.
 `qemu-vms` derives a user ID from the VM's name, in a range of 2^28 IDs. It needs no account, is the same on both nodes and after a reboot, and so can own a firmware's variable store.
 With 200 VMs, two collide with a probability of 7 in 100,000. The hook then refuses the later one. Counting IDs would have needed durable, replicated state.
 
-The libvirt hook does not add a user to a definition. libvirt takes a user's further groups from its account, and on Debian QEMU needs three, so the hook would have to create accounts.
-A domain from `virsh create` would then run as another user than the same file under the hook, and be refused. The manual's definition has a `<seclabel>` instead.
-**Domains without one share libvirt's user, and only libvirt's AppArmor or SELinux policy separates them.** No such policy could be tested.
+The libvirt hook first added no user to a definition, because libvirt takes the groups from an account, and a domain from `virsh create` would then be refused. That left the default unsafe,
+so [it now creates the accounts](../bugs/K21-access-control-gaps.md), and `twindisk vms start` replaces `virsh create`.
 
 ## The hook service
 

@@ -1,7 +1,7 @@
 package servers_test
 
 import (
-	"os"
+	"flag"
 	"strings"
 	"testing"
 
@@ -14,8 +14,12 @@ import (
 
 const nodeA, nodeB = pairtest.A, pairtest.B
 
-// isLong selects the sizes of bench/migration.sh.
-var isLong = os.Getenv("TWINDISK_LONG_TESTS") != ""
+// bench/migration.sh sets these.
+var (
+	isLong         = flag.Bool("long", false, "inject every fault at every step of a migration, and migrate beside the load peak")
+	migrationCount = flag.Int("migrations", 2, "the `number` of migrations of each guest, which must be even")
+	idleVMCount    = flag.Int("vms", 0, "the `number` of further Linux guests on the servers that are rebooted")
+)
 
 func TestMain(m *testing.M) { pairtest.RunTests(m) }
 
@@ -49,16 +53,21 @@ const checkedFilesScript = `
 	check 1`
 
 // waitForChecks waits until the guest called name, which runs checkedFilesScript, makes progress on node.
-// It requires that the guest has booted bootCount times, and has seen no error.
-func waitForChecks(t *testing.T, p *servers.Pair, node block.NodeID, name string, bootCount int) {
+// It requires that the guest has not rebooted, and has seen no error.
+func waitForChecks(t *testing.T, p *servers.Pair, node block.NodeID, name string) {
 	t.Helper()
 	expectedCount := strings.Count(p.ReadConsole(node, name), "checked") + 6
 	p.WaitUntil("the guest "+name+" checks its files on node "+node.String(), func() bool {
-		consoles := p.ReadConsole(nodeA, name) + p.ReadConsole(nodeB, name)
-		require.NotRegexp(t, "(?i)error|differ|cmp:|dd:|exit status|panic|not a head", consoles)
-		require.LessOrEqual(t, strings.Count(consoles, "booted"), bootCount)
+		requireNoErrors(t, p, name)
 		return strings.Count(p.ReadConsole(node, name), "checked") >= expectedCount
 	})
+}
+
+func requireNoErrors(t *testing.T, p *servers.Pair, name string) {
+	t.Helper()
+	consoles := p.ReadConsole(nodeA, name) + p.ReadConsole(nodeB, name)
+	require.NotRegexp(t, "(?i)error|differ|cmp:|dd:|exit status|panic|not a head", consoles)
+	require.LessOrEqual(t, strings.Count(consoles, "booted"), 1)
 }
 
 // waitUntilHealthy waits until neither node has a problem.

@@ -1,6 +1,7 @@
 package servers_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,9 +22,9 @@ import (
 
 func TestGuestsMigrateBackAndForthBesideLoad(t *testing.T) {
 	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
-		loadVolumeCount, migrationCount, loadFlags := 2, 2, []string{"--rate", "200", "--touched", "8MiB"}
-		if isLong {
-			loadVolumeCount, migrationCount, loadFlags = 40, 40, []string{"--touched", "1GiB", "--threads", "2"}
+		loadVolumeCount, loadFlags := 2, []string{"--rate", "200", "--touched", "8MiB"}
+		if *isLong {
+			loadVolumeCount, loadFlags = 40, []string{"--touched", "1GiB", "--threads", "2"}
 		}
 		p := servers.Start(t, hook, loadVolumeCount+2)
 		vms := []servers.VM{withScript(vhostVM, checkedFilesScript), withScript(nbdVM, checkedFilesScript)}
@@ -32,10 +33,10 @@ func TestGuestsMigrateBackAndForthBesideLoad(t *testing.T) {
 		}
 		p.StartVMs(vms...)
 		load := p.StartGuests(nodeA, loadVolumeCount, loadFlags...)
-		for index := range migrationCount {
+		for index := range *migrationCount {
 			source := block.NodeID(index % 2)
 			for _, vm := range vms {
-				waitForChecks(t, p, source, vm.Name, 1)
+				waitForChecks(t, p, source, vm.Name)
 			}
 			if hook == servers.Libvirt && (index+index/2)%2 == 0 {
 				for _, vm := range vms {
@@ -48,10 +49,10 @@ func TestGuestsMigrateBackAndForthBesideLoad(t *testing.T) {
 			require.Empty(t, p.GetVMPID(source, "vhost")+p.GetVMPID(source, "nbd"))
 		}
 		for _, vm := range vms {
-			waitForChecks(t, p, nodeA, vm.Name, 1)
+			waitForChecks(t, p, nodeA, vm.Name)
 		}
 		result := load.Finish()
-		t.Logf("the other guests made %d writes", result.Write.Count)
+		t.Logf("the writes of the other guests: %+v", result.Write)
 		logAddedPauses(t, p)
 		p.RunCommand(nodeA, 0, "vms", "stop", "vhost")
 		p.RunCommand(nodeA, 0, "vms", "stop", "nbd")
@@ -59,36 +60,56 @@ func TestGuestsMigrateBackAndForthBesideLoad(t *testing.T) {
 	})
 }
 
-// logAddedPauses adds up what both nodes have logged about each migration of each VM.
+// logAddedPauses prints, for each guest, the sum of the nodes' steps in a migration, and the time from the start of the
+// first to the end of the last. The latter includes QEMU's own work.
 func logAddedPauses(t *testing.T, p *servers.Pair) {
 	logs := pairtest.ReadText(p.GetPath(nodeA, "node.log")) + pairtest.ReadText(p.GetPath(nodeB, "node.log"))
 	lines := slices.Sorted(strings.Lines(logs)) // By time.
+	format := func(durations []time.Duration) string {
+		slices.Sort(durations)
+		getPercentile := func(percent int) float64 { return durations[(len(durations)-1)*percent/100].Seconds() * 1000 }
+		return fmt.Sprintf("p50 %.1f, p90 %.1f, max %.1f ms", getPercentile(50), getPercentile(90), getPercentile(100))
+	}
 	for _, name := range []string{"vhost", "nbd"} {
-		pattern := regexp.MustCompile(`msg="a VM has (offered|loaded|claimed) its volumes".* vm=` + name + ` duration=(\S+)`)
-		var pauses []time.Duration
-		for _, line := range lines {
-			if match := pattern.FindStringSubmatch(line); match != nil {
-				duration, err := time.ParseDuration(match[2])
-				require.NoError(t, err)
-				if match[1] == "offered" {
-					pauses = append(pauses, 0)
-				}
-				pauses[len(pauses)-1] += duration
+		pattern := regexp.MustCompile(`time=(\S+) .*"a VM has (offered|loaded|claimed) its volumes".* vm=` + name + ` duration=(\S+)`)
+		var sums, spans []time.Duration
+		var startTime time.Time
+		for _, match := range pattern.FindAllStringSubmatch(strings.Join(lines, ""), -1) {
+			endTime, timeErr := time.Parse(time.RFC3339, match[1])
+			duration, err := time.ParseDuration(match[3])
+			require.NoError(t, errors.Join(timeErr, err))
+			if match[2] == "offered" {
+				sums, spans, startTime = append(sums, 0), append(spans, 0), endTime.Add(-duration)
 			}
+			sums[len(sums)-1] += duration
+			spans[len(spans)-1] = endTime.Sub(startTime)
 		}
-		slices.Sort(pauses)
-		t.Logf("%s: %d migrations; the nodes added %v at the median, %v at the 90th percentile and %v at most",
-			name, len(pauses), pauses[len(pauses)/2], pauses[len(pauses)*9/10], pauses[len(pauses)-1])
+		require.Len(t, sums, *migrationCount)
+		t.Logf("%s, %d migrations: the nodes' steps take %s; offer to claim takes %s", name, len(sums), format(sums), format(spans))
 	}
 }
 
 // This follows the runbook for host maintenance.
 func TestServersAreRebootedInTurnAndEachVMKeepsItsState(t *testing.T) {
 	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
-		p := servers.Start(t, hook, 4)
+		p := servers.Start(t, hook, 4+*idleVMCount)
 		p.StartVMs(withScript(vhostVM, checkedFilesScript), withScript(nbdVM, checkedFilesScript),
 			servers.VM{Name: "paused", Volume: "vm02", Script: checkedFilesScript}, servers.VM{Name: "off", Volume: "vm03"})
-		waitForChecks(t, p, nodeA, "paused", 1)
+		var idleVMs []servers.VM
+		for index := range *idleVMCount {
+			volume, script := fmt.Sprintf("vm%02d", 4+index), strings.Replace(checkedFilesScript, "echo checked", "echo checked; sleep 3", 1)
+			idleVMs = append(idleVMs, servers.VM{Name: volume, Volume: volume, UsesNBD: index%2 == 1, Script: script})
+		}
+		p.StartVMs(idleVMs...)
+		waitForIdleVMs := func(node block.NodeID) {
+			for _, vm := range idleVMs {
+				count := strings.Count(p.ReadConsole(node, vm.Name), "checked")
+				defer p.WaitUntil("a guest checks its files", func() bool { return strings.Count(p.ReadConsole(node, vm.Name), "checked") > count })
+				requireNoErrors(t, p, vm.Name)
+			}
+		}
+		waitForIdleVMs(nodeA)
+		waitForChecks(t, p, nodeA, "paused")
 		setPaused := func(node block.NodeID, isPaused bool) {
 			if hook == servers.Libvirt {
 				p.Servers[node].Run("virsh", map[bool]string{true: "suspend", false: "resume"}[isPaused], "paused")
@@ -100,48 +121,51 @@ func TestServersAreRebootedInTurnAndEachVMKeepsItsState(t *testing.T) {
 		p.Servers[nodeA].SendSignal(syscall.SIGTERM, p.GetPIDFileName("off"))
 		for _, node := range pairtest.Nodes {
 			waitUntilHealthy(p)
-			p.Servers[node].RunTwindisk("switchover")
+			startTime := time.Now()
+			p.RunCommand(node, 0, "switchover")
+			t.Logf("the switchover of %d VMs took %v", 3+len(idleVMs), time.Since(startTime))
 			require.Equal(t, admin.Secondary, p.GetStatus(node).Role)
 			p.Servers[node].RunTwindisk("vms", "stop")
 			p.Servers[node].SendSignal(syscall.SIGTERM, "twindisk/node.pid")
 			p.Servers[node].PowerOff()
 			p.AwaitDegraded(node.Peer())
-			waitForChecks(t, p, node.Peer(), "vhost", 1)
-			waitForChecks(t, p, node.Peer(), "nbd", 1)
+			waitForChecks(t, p, node.Peer(), "vhost")
+			waitForChecks(t, p, node.Peer(), "nbd")
+			waitForIdleVMs(node.Peer())
 			p.Boot(node)
 		}
 		waitUntilHealthy(p)
+		waitForIdleVMs(nodeA)
 		p.WaitForVM("off", admin.VMStopped, nodeA)
 		require.NotContains(t, p.ReadConsole(nodeB, "paused"), "checked")
 		setPaused(nodeA, false)
-		waitForChecks(t, p, nodeA, "paused", 1)
+		waitForChecks(t, p, nodeA, "paused")
 	})
 }
 
 func TestLostServerRestartsOnlyItsOwnVMs(t *testing.T) {
-	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
-		p := servers.Start(t, hook, 2)
-		p.StartVMs(withScript(vhostVM, checkedFilesScript), nbdVM)
-		waitForChecks(t, p, nodeA, "vhost", 1)
-		p.RunCommand(nodeA, 0, "vms", "migrate", "vhost")
-		p.Servers[nodeA].PowerOff() // The primary.
-		p.WaitForVM("nbd", admin.VMRunning, nodeB)
-		waitForChecks(t, p, nodeB, "vhost", 1)
+	t.Parallel()
+	p := servers.Start(t, servers.Libvirt, 2)
+	p.StartVMs(withScript(vhostVM, checkedFilesScript), nbdVM)
+	waitForChecks(t, p, nodeA, "vhost")
+	p.RunCommand(nodeA, 0, "vms", "migrate", "vhost")
+	p.Servers[nodeA].PowerOff() // The primary.
+	p.WaitForVM("nbd", admin.VMRunning, nodeB)
+	waitForChecks(t, p, nodeB, "vhost")
 
-		p.Boot(nodeA)
-		waitUntilHealthy(p)
-		p.RunCommand(nodeA, 0, "vms", "migrate", "nbd")
-		p.Servers[nodeA].PowerOff() // The secondary.
-		p.WaitForVM("nbd", admin.VMRunning, nodeB)
-		waitForChecks(t, p, nodeB, "vhost", 1)
-	})
+	p.Boot(nodeA)
+	waitUntilHealthy(p)
+	p.RunCommand(nodeA, 0, "vms", "migrate", "nbd")
+	p.Servers[nodeA].PowerOff() // The secondary.
+	p.WaitForVM("nbd", admin.VMRunning, nodeB)
+	waitForChecks(t, p, nodeB, "vhost")
 }
 
 func TestSwitchoverNamesTheVMThatStays(t *testing.T) {
 	t.Parallel()
 	p := servers.Start(t, servers.QEMU, 2)
 	p.StartVMs(withScript(vhostVM, checkedFilesScript), nbdVM)
-	waitForChecks(t, p, nodeA, "vhost", 1)
+	waitForChecks(t, p, nodeA, "vhost")
 	path := filepath.Join(p.DefinitionDirectory, "vhost.args") // The destination cannot load the VM's state.
 	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(pairtest.ReadText(path), "chardev=disk", "chardev=disk,addr=9")), 0o644))
 	switchover := p.StartCommand(nodeB, "switchover")
@@ -149,7 +173,7 @@ func TestSwitchoverNamesTheVMThatStays(t *testing.T) {
 	require.Contains(t, switchover.ErrorOutput.String(), "VM vhost has not moved: ")
 	require.Contains(t, switchover.ErrorOutput.String(), "nbd: moved")
 	require.Equal(t, nodeB, p.AwaitInSync())
-	waitForChecks(t, p, nodeA, "vhost", 1)
+	waitForChecks(t, p, nodeA, "vhost")
 	require.Empty(t, p.GetVMPID(nodeB, "vhost"))
 	p.WaitForVM("nbd", admin.VMRunning, nodeB)
 }
@@ -166,16 +190,16 @@ func TestDomainWithoutDefinitionIsAProblemAndMigrates(t *testing.T) {
 	p.Servers[nodeA].Run("virsh", "create", path)
 	waitForProblem(p, nodeB, "VM vhost has a volume but no definition")
 	p.RequireRefusal(nodeA, "nothing would start VM vhost again", "switchover", "--restart-vms")
-	waitForChecks(t, p, nodeA, "vhost", 1)
+	waitForChecks(t, p, nodeA, "vhost")
 	output, err := p.Servers[nodeA].Try("virsh", "migrate", "--live", "vhost", p.Servers[nodeB].GetLibvirtURI(), "--p2p", "--tunnelled")
 	require.Error(t, err, "without the object, the VM would arrive without its disk: %s", output)
-	waitForChecks(t, p, nodeA, "vhost", 1)
+	waitForChecks(t, p, nodeA, "vhost")
 
 	p.RunCommand(nodeA, 0, "switchover")
-	waitForChecks(t, p, nodeB, "vhost", 1)
+	waitForChecks(t, p, nodeB, "vhost")
 	p.Define(vm)
 	p.RunCommand(nodeB, 0, "vms", "migrate", "--all")
-	waitForChecks(t, p, nodeA, "vhost", 1)
+	waitForChecks(t, p, nodeA, "vhost")
 	require.Regexp(t, `\nUid:\s\d{10}\s`, p.Servers[nodeA].ReadProcessFile(p.GetVMPID(nodeA, "vhost"), "status"))
 	waitUntilHealthy(p)
 }

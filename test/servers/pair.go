@@ -1,6 +1,7 @@
 package servers
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,6 +59,8 @@ func Start(t *testing.T, hook Hook, volumeCount int, configure ...func(*config.N
 	t.Cleanup(p.logVMs)
 	for _, node := range pairtest.Nodes {
 		p.configureServer(node)
+	}
+	for _, node := range pairtest.Nodes {
 		p.Boot(node)
 	}
 	require.Equal(t, pairtest.A, p.AwaitInSync())
@@ -66,8 +69,8 @@ func Start(t *testing.T, hook Hook, volumeCount int, configure ...func(*config.N
 
 func (p *Pair) configureServer(node block.NodeID) {
 	server, settings := p.Servers[node], p.LoadConfig(node)
-	path, err := filepath.Abs("../../packaging/hooks/" + string(p.Hook))
-	require.NoError(p.t, err)
+	path := filepath.Join(p.Directory, string(p.Hook))
+	require.NoError(p.t, os.WriteFile(path, []byte(pairtest.ReadText("../../packaging/hooks/"+string(p.Hook))), 0o755))
 	hook := []string{path, p.DefinitionDirectory}
 	if p.Hook == Libvirt {
 		hook = append(hook, "qemu:///system", "--tunnelled", "--desturi", p.Servers[node.Peer()].GetLibvirtURI())
@@ -86,6 +89,11 @@ func (p *Pair) Boot(node block.NodeID) { p.Servers[node].Boot(p.Hook == Libvirt)
 func (p *Pair) logVMs() {
 	if !p.t.Failed() {
 		return
+	}
+	for _, server := range p.Servers {
+		status := p.GetStatus(server.node)
+		vms, _ := json.Marshal(status.VMs)
+		p.t.Logf("node %s has the VMs %s, and the problems %q", server.node, vms, status.Problems)
 	}
 	for _, pattern := range []string{"?/*.log", "?/logs/qemu/*.log", "?/consoles/*.console"} {
 		paths, _ := filepath.Glob(filepath.Join(p.Directory, pattern))
@@ -213,11 +221,14 @@ func (p *Pair) StartVMs(vms ...VM) {
 	}
 }
 
-// RunMonitorCommand passes a command to the human monitor of a VM. For the hook QEMU, it does not await the result.
-func (p *Pair) RunMonitorCommand(node block.NodeID, name, command string) {
-	if server := p.Servers[node]; p.Hook == Libvirt {
-		server.Run("virsh", "qemu-monitor-command", name, "--hmp", command)
-	} else {
-		server.Run("sh", "-c", `echo "$1" 1<>"/run/twindisk/vms/$0.monitor.in"`, name, command)
+// RunMonitorCommand returns the output of a command of a VM's human monitor. It is empty if the VM has exited.
+func (p *Pair) RunMonitorCommand(node block.NodeID, name, command string) string {
+	p.t.Helper()
+	if p.Hook == Libvirt {
+		return p.Servers[node].Run("virsh", "qemu-monitor-command", name, "--hmp", command)
 	}
+	const script = `cd /run/twindisk/vms && exec 8<>"$0.monitor.out" && flock 8 && marker=$SRANDOM
+		printf '%s\nprint /u %s\n' "$1" "$marker" 1<>"$0.monitor.in"
+		while read -r -t 10 -u 8 line && [[ $line != "$marker"* ]]; do echo "$line"; done`
+	return p.Servers[node].Run("bash", "-c", script, name, command)
 }

@@ -4,6 +4,7 @@ package servers
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -153,10 +154,27 @@ func (s *Server) StartNode() {
 // SendSignal signals the process that the file /run/pidFileName names. After SIGTERM or SIGKILL it awaits its end.
 func (s *Server) SendSignal(signal syscall.Signal, pidFileName string) {
 	pid := strconv.Itoa(pairtest.ReadPID(s.t, s.GetPath(pidFileName)))
-	s.Run("sh", "-c", fmt.Sprintf("kill -%d %s", signal, pid))
+	require.NotEmpty(s.t, s.ReadProcessFile(pid, "stat"), pidFileName)
+	s.SignalProcesses(signal, pid)
 	if signal == syscall.SIGTERM || signal == syscall.SIGKILL {
 		s.pair.WaitUntil("a process has exited", func() bool { return s.ReadProcessFile(pid, "stat") == "" })
 	}
+}
+
+// SignalProcesses skips those of pids that have exited.
+func (s *Server) SignalProcesses(signal syscall.Signal, pids ...string) {
+	_, _ = s.Try(append([]string{"sh", "-c", fmt.Sprintf(`kill -%d "$@"`, signal), "sh"}, pids...)...)
+}
+
+// Freeze stops all processes of the server. To the other server, it is as silent as after a power loss.
+func (s *Server) Freeze() {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/root/proc/[0-9]*", s.init.Process.Pid))
+	require.NoError(s.t, err)
+	var pids []string
+	for _, path := range paths {
+		pids = append(pids, filepath.Base(path))
+	}
+	s.SignalProcesses(syscall.SIGSTOP, pids...)
 }
 
 // ReadProcessFile returns the server's /proc/pid/name, or an empty string.
@@ -180,6 +198,9 @@ func (s *Server) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd 
 
 // Try returns the trimmed output of a command on the server.
 func (s *Server) Try(arguments ...string) (string, error) {
+	if s.init == nil {
+		return "", errors.New("the server is off")
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), pairtest.WaitTimeout)
 	defer cancel()
 	output, err := s.NewCommand(ctx, arguments...).CombinedOutput()

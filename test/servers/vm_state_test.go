@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/test/pairtest"
 	"twindisk/test/servers"
@@ -58,43 +59,61 @@ func TestExitReasonIsKnownWithoutTheDaemon(t *testing.T) {
 }
 
 func TestStoppedVMStaysOffAfterAFailover(t *testing.T) {
+	t.Parallel()
+	p := servers.Start(t, servers.QEMU, 2)
+	p.StartVMs(vhostVM, nbdVM)
+	p.RequireRefusal(nodeA, `no VM is called "nb"`, "vms", "stop", "nb")
+	p.RequireRefusal(nodeA, "has no definition", "vms", "start", "nb")
+	require.Contains(t, string(p.RunCommand(nodeB, 0, "vms", "stop", "nbd")), "forced off")
+	require.Empty(t, p.GetVMPID(nodeA, "nbd"))
+	require.NotEmpty(t, p.GetVMPID(nodeA, "vhost"))
+	waitUntilHealthy(p)
+
+	p.Servers[nodeA].PowerOff()
+	p.WaitForVM("vhost", admin.VMRunning, nodeB)
+	p.Boot(nodeA)
+	waitUntilHealthy(p)
+	p.WaitForVM("nbd", admin.VMStopped, nodeB)
+	p.RunCommand(nodeB, 0, "vms", "start", "nbd")
+	p.Servers[nodeB].PowerOff()
+	p.WaitForVM("nbd", admin.VMRunning, nodeA)
+}
+
+func TestSwitchoverRestartsOnlyTheVMsThatRan(t *testing.T) {
 	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
 		p := servers.Start(t, hook, 2)
 		p.StartVMs(vhostVM, nbdVM)
-		p.RequireRefusal(nodeA, `no VM is called "nb"`, "vms", "stop", "nb")
-		p.RequireRefusal(nodeA, "has no definition", "vms", "start", "nb")
-		require.Contains(t, string(p.RunCommand(nodeB, 0, "vms", "stop", "nbd")), "forced off")
-		require.Empty(t, p.GetVMPID(nodeA, "nbd"))
-		require.NotEmpty(t, p.GetVMPID(nodeA, "vhost"))
-		waitUntilHealthy(p)
-
+		p.Servers[nodeA].SendSignal(syscall.SIGTERM, p.GetPIDFileName("nbd"))
+		for _, node := range []block.NodeID{nodeB, nodeA} {
+			p.RunCommand(nodeA, 0, "switchover", "--restart-vms")
+			require.NotEmpty(t, p.GetVMPID(node, "vhost"))
+			require.Empty(t, p.GetVMPID(node.Peer(), "vhost")+p.GetVMPID(node, "nbd"))
+			waitUntilHealthy(p)
+		}
+		p.Servers[nodeA].RunTwindisk("vms", "stop")
+		p.RunCommand(nodeA, 0, "switchover", "--role-only")
+		p.WaitForVM("vhost", admin.VMOff, nodeA)
 		p.Servers[nodeA].PowerOff()
 		p.WaitForVM("vhost", admin.VMRunning, nodeB)
-		p.Boot(nodeA)
-		waitUntilHealthy(p)
 		p.WaitForVM("nbd", admin.VMStopped, nodeB)
-		p.RunCommand(nodeB, 0, "vms", "start", "nbd")
-		p.Servers[nodeB].PowerOff()
-		p.WaitForVM("nbd", admin.VMRunning, nodeA)
 	})
 }
 
 func TestVMThatCannotStartIsNamedAndDelaysNoOther(t *testing.T) {
-	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
-		p := servers.Start(t, hook, 3)
-		p.Define(servers.VM{Name: "hanging", Volume: "vm02"})
-		paths, err := filepath.Glob(p.DefinitionDirectory + "/hanging.*")
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(paths[0], []byte(strings.ReplaceAll(pairtest.ReadText(paths[0]), "vm02", "missing")), 0o644))
-		p.RunCommand(nodeA, 0, "vms", "stop", "hanging")
-		start := p.StartCommand(nodeA, "vms", "start", "hanging")
-		p.StartVMs(vhostVM)
-		waitForProblem(p, nodeB, "VM hanging ")
-		p.RunCommand(nodeA, 1, "status", "--check")
-		p.RunCommand(nodeA, 0, "vms", "stop", "hanging")
-		require.NotZero(t, start.AwaitExitCode())
-		waitUntilHealthy(p)
-	})
+	t.Parallel()
+	p := servers.Start(t, servers.Libvirt, 3)
+	p.Define(servers.VM{Name: "hanging", Volume: "vm02"})
+	paths, err := filepath.Glob(p.DefinitionDirectory + "/hanging.*")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], []byte(strings.ReplaceAll(pairtest.ReadText(paths[0]), "vm02", "missing")), 0o644))
+	p.RunCommand(nodeA, 0, "vms", "stop", "hanging")
+	start := p.StartCommand(nodeA, "vms", "start", "hanging")
+	p.StartVMs(vhostVM)
+	waitForProblem(p, nodeB, "VM hanging ")
+	p.RunCommand(nodeA, 1, "status", "--check")
+	p.RunCommand(nodeA, 0, "vms", "stop", "hanging")
+	require.NotZero(t, start.AwaitExitCode())
+	waitUntilHealthy(p)
 }
 
 func TestSavedDomainIsRestoredOnEitherNodeUnlessItsVolumeHasChanged(t *testing.T) {
@@ -104,13 +123,13 @@ func TestSavedDomainIsRestoredOnEitherNodeUnlessItsVolumeHasChanged(t *testing.T
 	p.StartVMs(vms...)
 	for _, vm := range vms {
 		path := filepath.Join(p.Directory, vm.Name+".save")
-		waitForChecks(t, p, nodeA, vm.Name, 1)
+		waitForChecks(t, p, nodeA, vm.Name)
 		for _, node := range pairtest.Nodes {
 			p.Servers[nodeA].Run("virsh", "save", vm.Name, path)
 			p.RunCommand(nodeA, 0, "vms", "list")
 			p.WaitForVM(vm.Name, admin.VMSaved, nodeA)
 			p.Servers[node].Run("virsh", "restore", path)
-			waitForChecks(t, p, node, vm.Name, 1)
+			waitForChecks(t, p, node, vm.Name)
 			p.WaitForVM(vm.Name, admin.VMRunning, node)
 		}
 		p.Servers[nodeB].Run("virsh", "destroy", vm.Name)

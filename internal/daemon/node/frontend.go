@@ -14,6 +14,7 @@ import (
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/metrics"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/congestion"
 	"twindisk/internal/serve/fdstore"
@@ -51,9 +52,11 @@ type frontend struct {
 	isSuspended bool
 }
 
-func openFrontend(settings *config.Node, polling *pollingSelector, logger *slog.Logger) (f *frontend, err error) {
+func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, servers: map[string]*volumeServer{}}
-	f.vms = newVMManager(settings, &f.tokens, logger)
+	if f.vms, err = newVMManager(settings, volatile, &f.tokens, logger); err != nil {
+		return nil, err
+	}
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
 	if f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger); err != nil {

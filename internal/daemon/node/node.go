@@ -279,7 +279,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
 		return options, err
 	}
-	if n.frontend, err = openFrontend(settings, n.polling, n.logger); err != nil {
+	if n.frontend, err = openFrontend(settings, n.polling, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)

@@ -59,7 +59,7 @@ func (m *vmManager) setRole(set export.Set) {
 // runRoleHookLocked follows each change of the role or of the hooks' kinds.
 func (m *vmManager) runRoleHookLocked() {
 	role := &m.role
-	if m.kinds.Own == "" || m.isPerVM.Load() || role.hasRunHook {
+	if m.kinds.own == unknownHooks || m.isPerVM.Load() || role.hasRunHook {
 		return
 	}
 	role.hasRunHook = true
@@ -92,7 +92,7 @@ func (m *vmManager) selectOffStateWithoutCrashes() hooks.OffState {
 // selectCheckOffState leaves it to per-VM hooks to tell a crash. A role change starts none of their VMs.
 func (m *vmManager) selectCheckOffState() hooks.OffState {
 	m.mutex.Lock()
-	mayBePerVM := m.isPerVM.Load() || m.kinds.Own == ""
+	mayBePerVM := m.isPerVM.Load() || m.kinds.own == unknownHooks
 	m.mutex.Unlock()
 	if !mayBePerVM {
 		return m.selectOffStateWithoutCrashes()

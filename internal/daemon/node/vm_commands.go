@@ -7,11 +7,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/hooks"
-	"twindisk/internal/serve/holder"
 )
 
 // A node gives its peer these actions as parts of an operator's command.
@@ -153,7 +153,7 @@ func (s *service) StartVM(ctx context.Context, name string) (string, error) {
 // hasPerVMHooks waits for the first check of the boot.
 func (m *vmManager) hasPerVMHooks(ctx context.Context) bool {
 	m.mutex.Lock()
-	isKnown := m.kinds.Own != ""
+	isKnown := m.kinds.own != unknownHooks
 	m.mutex.Unlock()
 	if !isKnown {
 		m.refreshVMs(ctx)
@@ -197,7 +197,6 @@ func (s *service) RunVMCommand(ctx context.Context, command admin.VMCommand) (st
 	case admin.StopVM:
 		return s.stopVM(ctx, name)
 	case admin.MigrateVM:
-		defer m.refreshVMs(ctx)
 		return "", s.migrateVM(ctx, name)
 	case shutDownVM:
 		defer m.refreshVMs(ctx)
@@ -210,8 +209,8 @@ func (s *service) RunVMCommand(ctx context.Context, command admin.VMCommand) (st
 		defer end()
 		return m.hooks.ReceiveVM(ctx, name)
 	case discardVM:
-		defer m.refreshVMs(ctx)
-		return "", m.discardDestination(name)
+		m.tokens.call(func(*task.Task) { m.tokens.registry.DiscardDestination(name) })
+		return "", nil
 	case cancelVM:
 		m.cancelOperations(name)
 		return "", nil
@@ -249,9 +248,11 @@ func (s *service) stopVM(ctx context.Context, name string) (string, error) {
 	return output, err
 }
 
+// migrateVM waits for no check, which takes seconds with many VMs. The caller asks for one before and after all its VMs.
 func (s *service) migrateVM(ctx context.Context, name string) error {
 	m := s.vms
-	status, vm, err := s.findVM(ctx, name)
+	status, err := s.collectStatus(ctx)
+	vm := status.FindVM(name)
 	switch {
 	case err != nil:
 		return err
@@ -267,26 +268,28 @@ func (s *service) migrateVM(ctx context.Context, name string) error {
 	}
 	ctx, end := m.beginOperation(ctx, name)
 	defer end()
+	ctx, cancel := context.WithCancel(ctx)
+	go m.cancelWithoutPeer(ctx, cancel)
 	ticket, err := m.callPeer(ctx, receiveVM, name)
 	if err != nil {
 		err = fmt.Errorf("prepare node %s: %w", status.Node.Peer(), err)
 	} else {
 		err = m.hooks.MigrateVM(ctx, name, ticket)
 	}
-	action := checkVM
 	if err != nil {
-		action = discardVM
+		_, _ = m.callPeer(m.ctx, discardVM, name) // If that fails, the peer finds a stray destination by itself.
 	}
-	_, _ = m.callPeer(m.ctx, action, name) // If that fails, the peer finds a stray destination by itself.
 	return err
 }
 
-// discardDestination spares a process that has the VM's state, since its source may have ended.
-func (m *vmManager) discardDestination(name string) error {
-	var standing holder.Standing
-	m.tokens.call(func(*task.Task) { standing = m.tokens.registry.GetStanding(name) })
-	if standing != holder.AwaitsState {
-		return nil
+// cancelWithoutPeer ends a migration to a server that has gone silent. Its source would wait for TCP's timeout.
+func (m *vmManager) cancelWithoutPeer(ctx context.Context, cancel func()) {
+	for contactTime := time.Now(); time.Since(contactTime) < strayTimeout && ctx.Err() == nil; time.Sleep(time.Second) {
+		m.tokens.call(func(*task.Task) {
+			if m.tokens.pair.GetPeerHost() != nil {
+				contactTime = time.Now()
+			}
+		})
 	}
-	return m.hooks.KillVM(name, 0, m.getTerm())
+	cancel()
 }

@@ -3,26 +3,25 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/hooks"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/vmhistory"
 )
+
+// strayTimeout is how long a migration may lack its other end. The peer's state may be several seconds old.
+const strayTimeout = 8 * time.Second
 
 // vmManager connects the hooks to the node:
 //
@@ -44,7 +43,9 @@ type vmManager struct {
 
 	mutex sync.Mutex
 	kinds hookKinds
-	role  roleState
+	// kindRegion stores kinds.
+	kindRegion []byte
+	role       roleState
 	// operations holds the running start, shutdown or migration of each VM.
 	operations map[string]*vmOperation
 	// startFailures holds the error of each VM's latest start.
@@ -55,46 +56,46 @@ type vmManager struct {
 	unlistedNames []string
 }
 
-// hookKind says how a node's hooks manage the VMs. The zero value is unknown.
-type hookKind string
+// hookKind says how a node's hooks manage the VMs. Its values are stored in the run directory.
+type hookKind byte
 
 const (
-	roleHooks  hookKind = "role"
-	perVMHooks hookKind = "per-vm"
+	unknownHooks hookKind = iota
+	roleHooks
+	perVMHooks
 )
 
 // hookKinds outlives the daemon, whose successor must know it before its first check.
-type hookKinds struct {
-	Own  hookKind `json:"own"`
-	Peer hookKind `json:"peer"`
-}
+type hookKinds struct{ own, peer hookKind }
 
-func newVMManager(settings *config.Node, tokens *tokens, logger *slog.Logger) *vmManager {
+func newVMManager(settings *config.Node, volatile store.VolatileStore, tokens *tokens, logger *slog.Logger) (*vmManager, error) {
+	region, err := volatile.Map("hook-kinds", 2)
+	if err != nil {
+		return nil, err
+	}
 	m := &vmManager{
 		config: settings, logger: logger, hooks: hooks.NewRunner(settings, logger), tokens: tokens,
-		history:    vmhistory.Open(settings.VolatileDirectory(), logger),
+		history: vmhistory.Open(settings.VolatileDirectory(), logger),
+		kinds:   hookKinds{own: hookKind(region[0]), peer: hookKind(region[1])}, kindRegion: region,
 		operations: map[string]*vmOperation{}, startFailures: map[string]string{}, heldOff: map[string]bool{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.history.Store()
 	m.hooks.GetRetryOffState = m.selectOffStateWithoutCrashes
-	if content, err := os.ReadFile(m.getKindsPath()); err == nil {
-		_ = json.Unmarshal(content, &m.kinds) // The first check replaces what is invalid.
-	}
 	if len(settings.OnCheck) == 0 || len(settings.OnPromote) == 0 || len(settings.OnDemote) == 0 {
-		m.kinds.Own = roleHooks
+		m.kinds.own = roleHooks
 	}
 	m.isPerVM.Store(m.kinds.isPerVM())
-	return m
+	return m, nil
 }
 
 // isPerVM assumes that a peer which has not been seen since the boot has the same hooks.
-func (k hookKinds) isPerVM() bool { return k.Own == perVMHooks && k.Peer != roleHooks }
+func (k hookKinds) isPerVM() bool { return k.own == perVMHooks && k.peer != roleHooks }
 
-// getHookKind returns the zero value if host has no result of on_check that tells.
+// getHookKind returns unknownHooks if host has no result of on_check that tells.
 func getHookKind(host *admin.Host) hookKind {
 	if host == nil {
-		return ""
+		return unknownHooks
 	}
 	lacks := func(key string) bool { return !slices.Contains(host.Hooks, key) }
 	switch {
@@ -105,19 +106,19 @@ func getHookKind(host *admin.Host) hookKind {
 	case host.HasVMList:
 		return roleHooks
 	}
-	return ""
-}
-
-func (m *vmManager) getKindsPath() string {
-	return filepath.Join(m.config.VolatileDirectory(), "hook-kinds.json")
+	return unknownHooks
 }
 
 // start follows the creation of the pair. onKindChange follows each change of doVMsFollowRole.
 func (m *vmManager) start(onKindChange func()) {
-	strayTimes := map[string]time.Time{}
+	strayTimes, isNewBoot := map[string]time.Time{}, m.kinds.own == unknownHooks
 	m.hooks.StartChecks(m.selectCheckOffState, func(check hooks.Check) {
 		own := m.hooks.DescribeHost()
 		own.Features, own.HasVMList, own.VMs = check.Features, check.Err == nil, check.VMs
+		if isNewBoot && check.Err == nil {
+			isNewBoot = false
+			m.forgetEarlierBoots(check.VMs)
+		}
 		var peer *admin.Host
 		var strayNames []string
 		m.tokens.call(func(*task.Task) {
@@ -129,6 +130,19 @@ func (m *vmManager) start(onKindChange func()) {
 			go onKindChange()
 		}
 		strayTimes = m.killStrayVMs(strayNames, strayTimes)
+	})
+}
+
+// forgetEarlierBoots ignores why a VM has ended unless it has run since the boot. A hook's files may have outlasted that.
+func (m *vmManager) forgetEarlierBoots(vms []admin.VM) {
+	processes := m.history.ListVMs()
+	m.tokens.call(func(*task.Task) {
+		for _, vm := range vms {
+			hasRun := slices.ContainsFunc(processes, func(process vmhistory.VM) bool { return process.Name == vm.Name })
+			if !hasRun && !vm.State.HasProcess() && vm.State != admin.VMDown {
+				m.tokens.registry.Supersede(vm.Name)
+			}
+		}
 	})
 }
 
@@ -147,17 +161,16 @@ func (m *vmManager) recordCheck(own, peer *admin.Host) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.unlistedNames = unlistedNames
-	maps.DeleteFunc(m.heldOff, func(name string, _ bool) bool { return peer.FindVM(name).State.HasProcess() })
-	kinds := hookKinds{Own: cmp.Or(getHookKind(own), m.kinds.Own, roleHooks), Peer: cmp.Or(getHookKind(peer), m.kinds.Peer)}
+	maps.DeleteFunc(m.heldOff, func(name string, _ bool) bool {
+		return own.FindVM(name).State.HasProcess() || peer.FindVM(name).State.HasProcess()
+	})
+	kinds := hookKinds{own: cmp.Or(getHookKind(own), m.kinds.own, roleHooks), peer: cmp.Or(getHookKind(peer), m.kinds.peer)}
 	if kinds == m.kinds {
 		return
 	}
 	m.kinds = kinds
 	m.isPerVM.Store(kinds.isPerVM())
-	content, _ := json.Marshal(kinds) // It has only strings.
-	if err := renameio.WriteFile(m.getKindsPath(), content, 0o600, renameio.WithTempDir(m.config.VolatileDirectory())); err != nil {
-		m.logger.Warn("cannot store the hooks' features", "error", err)
-	}
+	m.kindRegion[0], m.kindRegion[1] = byte(kinds.own), byte(kinds.peer)
 	m.runRoleHookLocked()
 }
 
@@ -184,13 +197,13 @@ func (m *vmManager) listStrayVMs(vms []admin.VM, peer *admin.Host) (names []stri
 	return names
 }
 
-// killStrayVMs takes and returns the time since which each VM has been stray. The peer's state is older than this node's.
+// killStrayVMs takes and returns the time since which each VM has been stray.
 func (m *vmManager) killStrayVMs(names []string, strayTimes map[string]time.Time) map[string]time.Time {
-	const strayTimeout = 8 * time.Second
 	next := map[string]time.Time{}
 	for _, name := range names {
 		if next[name] = cmp.Or(strayTimes[name], time.Now()); time.Since(next[name]) > strayTimeout {
 			m.logger.Warn("killing a process that a migration or a takeover has left", "vm", name)
+			m.tokens.call(func(*task.Task) { m.tokens.registry.DiscardDestination(name) })
 			_ = m.hooks.KillVM(name, 0, m.getTerm()) // The status shows a failure, and the next check tries again.
 		}
 	}

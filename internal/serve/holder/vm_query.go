@@ -1,5 +1,9 @@
 package holder
 
+import "errors"
+
+var errMigrationEnded = errors.New("its migration has ended")
+
 // Standing is what the processes of one VM on this node have of its volumes.
 type Standing uint8
 
@@ -39,3 +43,20 @@ func (r *Registry) IsSuperseded(name string) bool { return r.vms.isSuperseded(na
 
 // ListPeerVMs returns the VMs that had tokens on the other node at the primary's latest answer.
 func (r *Registry) ListPeerVMs() []string { return r.vms.peerNames }
+
+// Supersede makes IsSuperseded true until the VM called name gets a token on this node.
+func (r *Registry) Supersede(name string) {
+	if r.vms.supersede(name) {
+		r.storeRecord()
+	}
+}
+
+// DiscardDestination fences the processes of the VM called name that await their state. The Supervisor then kills them.
+// Load fails from now on, so the source resumes.
+func (r *Registry) DiscardDestination(name string) {
+	for _, c := range r.clients {
+		if c.VMName == name && c.IsIncoming && len(c.Grants) > 0 {
+			r.loseGrant(c, c.Grants[0], errMigrationEnded)
+		}
+	}
+}

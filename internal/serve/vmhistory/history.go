@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,7 +18,6 @@ import (
 )
 
 const (
-	fileName = "vm-history.json"
 	// maxExitedCount bounds the processes that have exited. The oldest go first.
 	maxExitedCount = 1024
 	// restartTimeout is how long a VM that powers off is taken to obey the power button of a switchover.
@@ -80,7 +80,7 @@ type History struct {
 
 // Open returns the history in the directory of a store.RunDirectory. It needs no daemon, and stores nothing.
 func Open(volatileDirectory string, logger *slog.Logger) *History {
-	h := &History{path: filepath.Join(volatileDirectory, fileName), logger: logger}
+	h := &History{path: filepath.Join(volatileDirectory, formatFileName()), logger: logger}
 	if !readJSON(h.path, &h.vms) {
 		h.vms = importRecords(volatileDirectory)
 	}
@@ -88,6 +88,12 @@ func Open(volatileDirectory string, logger *slog.Logger) *History {
 		return v == nil || v.Disks == nil || v.hasDisk(func(d *disk) bool { return d == nil })
 	})
 	return h
+}
+
+// formatFileName names the boot, because the directory may outlast that.
+func formatFileName() string {
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // The daemon does not start without it.
+	return "vm-history-" + strings.TrimSpace(string(bootID)) + ".json"
 }
 
 func readJSON(path string, value any) (isValid bool) {
@@ -114,7 +120,7 @@ func (h *History) update(change func()) {
 
 // replaceFile makes the file readable for all, because a command may run as root and the daemon as another user.
 func replaceFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), fileName)
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path))
 	if err != nil {
 		return err
 	}
