@@ -54,8 +54,6 @@ linters:
             - twindisk/internal/platform
             - twindisk/internal/storage
             - twindisk/internal/mirror
-            # Exceptions. Remove each with its last import, and add none.
-            - twindisk/internal/control/membership
         control:
           files: ["**/internal/control/**", "!$test", "!**/peertest/**"]
           list-mode: lax

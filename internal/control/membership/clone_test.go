@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/base/block"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -27,7 +29,7 @@ func TestOriginalDoesNotResumeAtWitnessFromBeforeTakeover(t *testing.T) {
 	f.run(2*WitnessLeaseDuration, clone)
 	f.resync(clone, f.b)
 	f.run(3*time.Second, clone, f.b)
-	require.Equal(t, Permission{Serve: true}, clone.getPermission())
+	require.Equal(t, block.Permission{Serve: true}, clone.getPermission())
 	f.restoreWitness(backup)
 	f.requireNeverServes(f.a)
 	f.requireNeverServes(f.a.restart())
@@ -108,5 +110,5 @@ func TestCloneWithLostTermsDoesNotDisplacePair(t *testing.T) {
 	_, err := f.connect(clone, f.b)
 	require.ErrorContains(t, err, "rejoin --discard-local-writes")
 	f.resync(f.a, f.b)
-	require.Equal(t, Permission{Serve: true}, f.a.getPermission())
+	require.Equal(t, block.Permission{Serve: true}, f.a.getPermission())
 }

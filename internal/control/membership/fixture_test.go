@@ -42,7 +42,7 @@ func newFixture(t *testing.T) *fixture {
 	f.run(time.Second, f.a, f.b)
 	f.resync(f.a, f.b)
 	f.run(3*time.Second, f.a, f.b)
-	require.Equal(t, Permission{Serve: true}, f.a.getPermission())
+	require.Equal(t, block.Permission{Serve: true}, f.a.getPermission())
 	require.Empty(t, append(f.a.ListProblems(f.now), f.b.ListProblems(f.now)...))
 	return f
 }
@@ -52,7 +52,7 @@ func newDegradedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.disconnect()
 	f.run(2*time.Second, f.a)
-	require.Equal(t, Permission{Serve: true, IsStandalone: true, IsSoleAuthority: true}, f.a.getPermission())
+	require.Equal(t, block.Permission{Serve: true, IsStandalone: true, IsSoleAuthority: true}, f.a.getPermission())
 	return f
 }
 
@@ -184,9 +184,9 @@ func (f *fixture) requireNeverServes(n *testNode, others ...*testNode) {
 	}
 }
 
-func (n *testNode) getPermission() Permission { return n.GetPermission(n.f.now) }
-func (n *testNode) store()                    { n.SetStored(n.GetState()) }
-func (n *testNode) observe()                  { n.ObserveWitness(n.f.witness, nil, n.f.now) }
+func (n *testNode) getPermission() block.Permission { return n.GetPermission(n.f.now) }
+func (n *testNode) store()                          { n.SetStored(n.GetState()) }
+func (n *testNode) observe()                        { n.ObserveWitness(n.f.witness, nil, n.f.now) }
 
 // restart returns the next process of the same boot.
 func (n *testNode) restart() *testNode {

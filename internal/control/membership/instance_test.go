@@ -39,7 +39,7 @@ func TestReplacedOriginalDoesNotServeAfterWitnessLosesData(t *testing.T) {
 		f.run(2*WitnessLeaseDuration, clone)
 		f.resync(clone, f.b)
 		f.run(3*time.Second, clone, f.b)
-		require.Equal(t, Permission{Serve: true}, clone.getPermission())
+		require.Equal(t, block.Permission{Serve: true}, clone.getPermission())
 		f.restoreWitness(backup)
 		f.requireNeverServes(f.a)
 		require.Contains(t, f.a.ListProblems(f.now)[0], "connect the peer")

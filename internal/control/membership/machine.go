@@ -33,16 +33,6 @@ type Config struct {
 	CatchUpTimeout time.Duration
 }
 
-// Permission is what a node may do for guests.
-type Permission struct {
-	// Serve allows guest requests.
-	Serve bool
-	// IsStandalone allows them without the peer.
-	IsStandalone bool
-	// IsSoleAuthority means that the peer could not take over, so each write is closed before it is acknowledged.
-	IsSoleAuthority bool
-}
-
 // Machine is the membership of one node. After every event, its caller executes what Next
 // returns, saves GetVolatileState, and starts to store GetState if that has changed. It reports
 // the end of that with SetStored. Times are durations since boot.
@@ -161,21 +151,21 @@ func (m *Machine) isInstanceListed() bool {
 }
 
 // GetPermission returns what both the current and the stored state allow.
-func (m *Machine) GetPermission(now time.Duration) Permission {
+func (m *Machine) GetPermission(now time.Duration) block.Permission {
 	current, stored := m.derivePermission(&m.state, now), m.derivePermission(&m.stored, now)
-	return Permission{
+	return block.Permission{
 		Serve: current.Serve && stored.Serve, IsStandalone: current.IsStandalone && stored.IsStandalone,
 		IsSoleAuthority: current.IsSoleAuthority || stored.IsSoleAuthority,
 	}
 }
 
-func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
+func (m *Machine) derivePermission(state *State, now time.Duration) block.Permission {
 	record, self, s := &state.Record, m.config.Self, m.session
 	isListedPrimary := record.Primary == self && record.Disks[self] == state.Disk && record.Instances[self] == m.volatile.Instance
 	if !isListedPrimary || state.Defect != NoDefect || m.volatile.IsStopped {
-		return Permission{}
+		return block.Permission{}
 	}
-	permission := Permission{IsSoleAuthority: record.Degraded && !faultpoint.IsActive("skip-degraded-sync") || s != nil && !s.isSynced && !s.plan.IsAuthority[self.Peer()]}
+	permission := block.Permission{IsSoleAuthority: record.Degraded && !faultpoint.IsActive("skip-degraded-sync") || s != nil && !s.isSynced && !s.plan.IsAuthority[self.Peer()]}
 	if m.exclusion != notExcluding || state.Pending == Exclusion || state.Pending == Handover {
 		return permission
 	}

@@ -78,7 +78,7 @@ func TestExclusionIsRepeatedOnlyWithinItsBoot(t *testing.T) {
 func TestUnresolvedRejoinSatisfiesBothOutcomes(t *testing.T) {
 	f := newDegradedFixture(t)
 	lateRejoin := f.beginRejoin()
-	require.Equal(t, Permission{Serve: true, IsSoleAuthority: true}, f.a.getPermission())
+	require.Equal(t, block.Permission{Serve: true, IsSoleAuthority: true}, f.a.getPermission())
 	f.disconnect()
 	require.False(t, f.a.getPermission().Serve)
 	f.run(time.Second, f.a)

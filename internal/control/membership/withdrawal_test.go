@@ -37,7 +37,7 @@ func runForEachPendingSwap(t *testing.T, body func(f *fixture)) {
 
 func (f *fixture) requireServingPair() {
 	f.resync(f.a, f.b)
-	require.Equal(f, Permission{Serve: true}, f.a.getPermission())
+	require.Equal(f, block.Permission{Serve: true}, f.a.getPermission())
 }
 
 func (f *fixture) requirePendingSwap() {

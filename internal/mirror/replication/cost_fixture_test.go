@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
-	"twindisk/internal/control/membership"
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/replica"
@@ -64,7 +64,7 @@ func newNullPair(tb testing.TB, volumeCount int) (primary, secondary *nullNode) 
 	for index, v := range primary.volumes {
 		secondary.volumes[index].AttachSecondary(secondary.link)
 		v.AttachPrimary(primary.link, Join{Own: &replica.Summary{}, Peer: &replica.Summary{}, IsListed: true, IsPeerListed: true})
-		v.SetPolicy(Policy{Permission: membership.Permission{Serve: true}})
+		v.SetPolicy(Policy{Permission: block.Permission{Serve: true}})
 	}
 	primary.RunFor(0)
 	return primary, secondary

@@ -9,7 +9,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
-	"twindisk/internal/control/membership"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/replica"
@@ -26,7 +25,7 @@ func TestSoleNodeDecidesNoBlockOnceItIsOutdated(t *testing.T) {
 				require.NoError(t, f.run(func(t *task.Task) error { return v.SetCondition(t, volumestate.RolledBack) }))
 			}
 			err := f.run(func(t *task.Task) error {
-				v.SetPolicy(Policy{Permission: membership.Permission{Serve: true, IsStandalone: true, IsSoleAuthority: true}})
+				v.SetPolicy(Policy{Permission: block.Permission{Serve: true, IsStandalone: true, IsSoleAuthority: true}})
 				_, err := v.Reconcile(t, Job{Blocks: testBlocks, Buffer: bufferpool.AllocateAligned(block.Size), LocalOnly: true})
 				return err
 			})

@@ -35,7 +35,6 @@ import (
 	"twindisk/internal/base/prefetch"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
-	"twindisk/internal/control/membership"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/latency"
 	"twindisk/internal/mirror/ordering"
@@ -101,7 +100,7 @@ type Shared struct {
 
 // Policy is what the node's membership allows a volume to do.
 type Policy struct {
-	membership.Permission
+	block.Permission
 	// Paused holds new requests while the started ones finish.
 	Paused bool
 	// Refusing fails the requests that cannot be served, instead of holding them.
