@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/daemon/node"
 	"twindisk/internal/storage/convert"
 )
 
-// newVolumeCompleteCommand has work only before a conversion: in the current format, the images hold every write.
 func newVolumeCompleteCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
-		Use: "complete", Short: "Make sure that a crashed node's images hold its last writes", Args: cobra.NoArgs,
-		Long: "Releases 0.3.0 and 0.4.0 may have left writes in their log. Until the data directory is converted,\n" +
-			"this runs the command of the previous release. The node must not be running.",
+		Use: "complete", Short: "Write a crashed node's last logged writes to its images", Args: cobra.NoArgs,
+		Long: "A pair acknowledges small writes once both logs hold them. After a crash, run this before another\n" +
+			"program reads the images. The node must not be running. It does the same by itself when it starts.",
 	}, addAudit("complete-images", func(cmd *cobra.Command, local localNode, _ []string) error {
 		directory := local.config.MetadataDirectory()
 		files, err := os.ReadDir(directory)
@@ -29,6 +29,10 @@ func newVolumeCompleteCommand() *cobra.Command {
 			err = fmt.Errorf("%s has an earlier format, and %w: %s", directory, convert.ErrNotConverted, step)
 			return runPreviousIfUnconverted(cmd, err)
 		}
-		return printResult(cmd, map[string]int{"write_count": 0}, "The images are complete.")
+		count, err := node.CompleteImages(cmd.Context(), local.config)
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]int64{"write_count": count}, "The images are complete. Replayed blocks: %d.", count)
 	}))
 }

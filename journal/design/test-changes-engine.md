@@ -1,47 +1,28 @@
-# Changes to the tests of replication for format 5
+# Test changes for the payload path
 
-This covers `mirror`, `control`, `storage/format4`, and the simulator's scripted tests in files `a` to `l`.
+A node's copy is now its image with its log replayed, and a small write reaches the image about 20 ms after its acknowledgement.
 
-## Deleted
+## The simulator's oracle
 
-| Tests | Reason |
+| Change | Reason |
 |---|---|
-| All of `storage/format4` | The code is gone. `storage/replica`, `wal` and `mirror/recovery` have their own |
-| `replication`: `legacy_proof_test.go` | No node keeps a CRC32C after its conversion |
-| `replication`: `plan_test.go` | Its inputs are gone. **`plan.go` now has no unit test:** the tables have theirs, and the simulator covers the rest |
-| `imagecheck`: the case of an applied write | No record explains a mismatch once it is closed |
-| `verify`: `TestOfflineCommandLeavesProvisionalReportUnannounced` | No offline command replays payloads |
-| `lost_write_switchover_test.go`, `TestFlushFailsAfterEventsWhileOnlyCopyOfWriteIsUnreadable`, and the first test of L16 | A listed node cannot lack an acknowledged write |
+| Rule 1 accepts a write in the image or in a durable batch. `log_reader_test.go` reads the batches without the product's code | The promise |
+| A promotion, an accepted loss and the operator's choice use the replayed copy | That is what the node serves |
+| An unreleased payload explains an overwrite of damage, as an open record does. A torn write-back is no torn copy, which is stricter | A replay never looks at the image |
+| A read error of the log allows `checksum-mismatch` for that node's blocks with a payload | Its image does lack those writes |
+| `requireIdentical` waits up to 100 ms for the write-back | The promise for an idle pair |
+| A FUA write closes its record, which is stricter. Two more changes are in [L271](../bugs/L271-restores-of-both-nodes-overwrite-last-copy.md) | |
 
-## Loosened
+## Scripted tests
 
-| Test | Change |
-|---|---|
-| `TestFlushedWriteIsKeptAfterRollbackOfBothLogs`, formerly `TestFlushOutlivesRollbackOfBothFirstLogFiles` | The write is reported and quarantined, and no longer served. A pair writes one log file on each node, so this history equals a power loss before the write, with damage |
-| L14, unflushed | It requires no report: under an open record, a dropped write equals an interrupted one |
-| `TestExcludedPeerReplacesLostChecksumsOfUnwrittenBlocks` | It no longer truncates the image too. That history needs a command, and has a test of its own |
-| `TestSecondaryTakesOverFromPrimaryThatCannotCatchUp` | The takeover follows the block's first read, and no longer the restart. Until then the pair is in sync, with an open record and a report |
-| `TestWriteInFlightAtUndoneExclusionMayBeTorn` | The test tells the oracle that the damage may pass as a tear. It delays only the image's writes |
-| `TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness` | Small volumes, half the seeds, and a random role instead of both. It took over 200 s |
-
-## Ported
-
-| Test | Change |
-|---|---|
-| `wire`: `TestCopiesKeepEachField`, formerly `TestCopiesKeepRejectedWrite` | The new fields |
-| `pair`: `TestAbandonedSyncDoesNotFinishLaterExclusion` | It appends an entry, since an empty log needs no sync |
-| `catalog`: the fixtures | The new `Volume` interface |
-| `TestInterruptedAdoptionKeepsOriginsContent` | It accepts the secondary's image |
-| The adoptions | They skip the read of the image's header, which preceded the read at which they inject a fault |
-| `TestSoleNodeThatLostCatalogAndVolumeMetadataServesOnlyWhenForced` | It zeroes the checkpoint files |
-| `TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite` | It replaces the image to get the older copy |
-| `TestStaleLogOfBusySoleNodeIsNoticed`, `TestFullSoleNodeDiscardsWrite`, `TestFullSoleNodeDiscardsPartOfWrite` | Renamed for the new log |
-| `attachments`: `TestVMBehindAProxyIsFencedOnARestoredAndPromotedNode` | The backup follows the clean stop |
-
-New are `close_order_test.go`, `restored_resync_test.go`, `readmission_read_test.go` and `publication_test.go`.
-
-## Fault points
-
-`recipient-without-fua` is gone with its rule: every write is durable, and a FUA write that has handed over its last block waits for the witness itself.
-`read-uncompared-block`, `ignore-peer-differences` and `skip-peer-sync` have new tests, since their old ones no longer depend on those rules.
-`TestCloneAndConnectedOriginalNeverServeTogether` pauses at a random step of the writes, which now have more steps.
+| Test | Change | Reason |
+|---|---|---|
+| `TestBlockHistories` | The earlier histories keep their outcomes on the base path, and also run with payloads under the oracle alone | They stage torn and open image writes, which large writes still have |
+| "A node that has missed a write does not confirm a copy that has lost it" | Node a now reads before its peer returns | Whether it did was a race, which failed 4 of 12 seeds before this change too. The read must still fail |
+| `TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite`, `TestSplitWriteFailsIfBothNodesLoseOnePart`, `TestWriteInFlightAtUndoneExclusionMayBeTorn`, `TestBadSectorIsUnreadableDuringResyncOfTruncatedImage`, `TestNodeDoesNotServeBlockWhoseLostWriteOnlyItsOwnLogLists`, `TestWriteSurvivesReadErrorBesideRolledBackLog` | `useBasePath` | With a payload the write is not lost, so the read that they expect to fail returns it |
+| `TestVerifyFindsDamageThatOnlyOneCheckShows`, `TestDamageAfterBothLosePower`, `loseWriteBesideReadError`, `TestDamageOnBothNodesUnderUnflushedWriteIsNotServedAfterOutage` | They wait for the write-back before they read or damage the image | It would erase the damage |
+| `pairtest`'s `WriteVolume`, `ReadImage`, `WriteImage` and `RequireIdentical`, three image checks in `test/e2e`, the demo | The same | The same |
+| The campaign | It runs `volume complete` before it checks a killed node's images, and half of the time undoes that, so that the next start must replay. After a clean stop it checks the images as they are | The promise |
+| `wal.TestReadPayload` | Deleted with its function | A start keeps the unreleased payloads from its one pass over the log |
+| "only a payload has it" in `recovery`'s table, the model's rule `PayloadIsCopy` | Replaced by the rules `PayloadOutlastsRecord` and `ReleaseBeforeWrite` | Table B no longer knows payloads: readers see them |
+| The model's rule `ResyncEndsRecords` | The step stays, but can no longer be omitted in a search | Its counterexample was a payload that the comparison did not see. Up to 2 writes or 3 faults there is no other |

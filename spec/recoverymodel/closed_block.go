@@ -49,7 +49,7 @@ func (m *model) settleBlock(s *state, i int, decision recovery.ClosedDecision) {
 		return
 	}
 	needsWrite := !isBad && !n.hasContent(sum)
-	hasStaleRecord := n.record.exists() && !s.isClosable(n) && m.hasRule(ResyncEndsRecords)
+	hasStaleRecord := n.record.exists() && !s.isClosable(n)
 	if !needsWrite && !hasStaleRecord && s.getExpected(n) == sum && n.isBad == isBad {
 		return
 	}

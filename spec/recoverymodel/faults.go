@@ -11,7 +11,7 @@ func (s *state) getIncomingContent(n *node) content {
 	switch {
 	case n.pendingPayload != 0:
 		return n.pendingPayload
-	case n.stage == writingImage:
+	case n.stage == writingImage && (n.payload == 0 || s.operation == settling):
 		return s.current.sum
 	default:
 		return n.image

@@ -40,8 +40,10 @@ const (
 	CloseAfterBoth
 	// SourceClosesLast closes a decided record on the node with the chosen bytes only once the other has them.
 	SourceClosesLast
-	// PayloadIsCopy counts a payload in a listed node's log as a copy that matches N.
-	PayloadIsCopy
+	// PayloadOutlastsRecord releases a payload only once its record has ended, so a flush needs no close entry.
+	PayloadOutlastsRecord
+	// ReleaseBeforeWrite changes the image only once the block's earlier payload is released.
+	ReleaseBeforeWrite
 	// TornOnWriter takes a torn block from a node that did not adopt the record.
 	TornOnWriter
 	// SyncAtStart syncs the image before a start reads it.
@@ -52,8 +54,6 @@ const (
 	ConnectionPosition
 	// ResyncPosition advances the position after a resync's copy, and stores the target's before the block is clean.
 	ResyncPosition
-	// ResyncEndsRecords ends the target's record and payload of a compared block, even if its content matches.
-	ResyncEndsRecords
 	// ReadmissionCloses readmits a node only once it has durably closed the writes that were acknowledged before.
 	ReadmissionCloses
 	// DirtyIncludesLogs counts a block with an open record on either node as dirty in a resync.

@@ -14,7 +14,7 @@ func (m *model) describeOpenBlock(s *state, r record) recovery.OpenBlock {
 			Content: actual.getSum(), IsUnreadable: !isReadable, IsBad: n.isBad,
 			Record: n.record.state, Expected: n.table.getSum(),
 		}
-		if !n.record.exists() || c.Record == recovery.ClosedWithPayload && !m.hasRule(PayloadIsCopy) {
+		if !n.record.exists() {
 			c.Record = recovery.Closed
 		}
 		if c.Record == recovery.Closed && !m.hasRule(CloseChecksum) {
@@ -72,7 +72,7 @@ func (m *model) emitDecision(s *state) {
 // emitRepeat submits an unanswered write again, under a new position. One that a node has closed needs table B.
 func (m *model) emitRepeat(s *state) {
 	r := s.getPrimary().record
-	isClosed := s.hasListedNode(func(n *node) bool { return !n.record.isOpen() })
+	isClosed := s.hasListedNode(func(n *node) bool { return !n.record.exists() })
 	if next := *s; r.state == recovery.Logged && !isClosed && s.guest.pinned == 0 {
 		next.startWrite(r.sum)
 		m.emit(next, "repeat")
@@ -85,6 +85,7 @@ func (m *model) emitSettlementSteps(s *state) {
 		waitsForTarget := int(s.source) == i && s.nodes[1-i].stage != beforeRecord && m.hasRule(SourceClosesLast)
 		next := *s
 		switch n := &next.nodes[i]; {
+		case n.pendingPayload != 0: // The write-back comes first.
 		case n.stage == writingImage:
 			n.writeImage(s.current.sum)
 			n.stage = imageWritten

@@ -23,13 +23,11 @@ func (m *model) replayLog(n *node) {
 	if m.hasRule(SyncAtStart) {
 		n.stableImage = 0
 	}
-	if n.payload != 0 {
-		n.writeImage(n.payload)
-	}
+	n.pendingPayload = n.payload
 }
 
 func (n *node) markRolledBack() {
-	n.record, n.payload, n.isRolledBack = record{}, 0, true
+	n.record, n.payload, n.isPayloadOfRecord, n.isRolledBack = record{}, 0, false, true
 	n.logPosition = max(n.logPosition, n.witnessPosition)
 }
 
@@ -51,9 +49,6 @@ func (m *model) serveAlone(s *state, i int) {
 	m.excludePeer(s, i)
 	n.position = s.getNextPosition()
 	n.logPosition++
-	if n.record.exists() && !n.record.isOpen() {
-		m.closeRecord(n, false)
-	}
 }
 
 func (m *model) emitStarts(s *state) {
@@ -91,11 +86,6 @@ func (m *model) connect(s *state) {
 		s.advancePositions()
 	}
 	s.isServing = true
-	for i := range s.nodes {
-		if n := &s.nodes[i]; n.record.exists() && !s.hasUndecidedRecord() {
-			m.closeRecord(n, true)
-		}
-	}
 }
 
 // emitOutdatedTakeover lists the node whose image has failed alone. Its volume stays offline, and the other node's

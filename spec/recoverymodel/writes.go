@@ -23,15 +23,15 @@ func (s *state) startWrite(value content) {
 // appendRecord ends the block's earlier record, whose checksum becomes E.
 func (m *model) appendRecord(n *node, next record) {
 	isRepeat := n.record.sum == next.sum && m.hasRule(RepeatKeepsPrevious)
-	if n.record.isOpen() && !isRepeat && m.hasRule(NewestRecord) {
+	if n.record.exists() && !isRepeat && m.hasRule(NewestRecord) {
 		n.table = n.record.sum
 	}
-	n.record, n.payload, n.position = next, 0, next.position
+	n.record, n.isPayloadOfRecord, n.position = next, false, next.position
 	n.logPosition++
 }
 
 // appendWrite appends the current write's record on node i. The secondary may not yet know that its earlier one is closed.
-func (m *model) appendWrite(s *state, i int, state recovery.RecordState) {
+func (m *model) appendWrite(s *state, i int) {
 	n, primary := &s.nodes[i], s.getPrimary()
 	if n == primary && s.isClosable(n) {
 		m.closeRecord(n, s.isMirrored)
@@ -39,20 +39,17 @@ func (m *model) appendWrite(s *state, i int, state recovery.RecordState) {
 	if s.history.hasRestored && n.hasStorageFault && n.isListed && !n.hasContent(s.getExpected(n)) {
 		s.history.hasWriteOverMismatch = true
 	}
-	m.appendRecord(n, record{s.current.position, s.current.sum, state})
+	m.appendRecord(n, record{s.current.position, s.current.sum, recovery.Logged})
 	n.stage = writingImage
-	if state == recovery.ClosedWithPayload {
-		n.payload, n.pendingPayload, n.table, n.isBad = s.current.sum, s.current.sum, s.current.sum, false
-		n.stage = imageWritten
-	}
 }
 
-// closeRecord appends a close entry. For a record with a payload, that only says whether the peer has it.
+// closeRecord appends a close entry.
 func (m *model) closeRecord(n *node, isMirrored bool) {
 	if isMirrored && m.hasRule(ClosePosition) {
 		n.peerPosition = max(n.peerPosition, n.record.position)
 	}
 	n.record, n.table, n.isBad, n.isDirty = record{}, n.record.sum, false, n.isDirty || !isMirrored
+	n.isPayloadOfRecord = false
 	n.logPosition++
 }
 
@@ -63,16 +60,15 @@ func (m *model) emitWriteSteps(s *state) {
 		switch next, n := *s, &s.nodes[i]; {
 		case !s.isReplicating(n):
 		case n.stage == beforeRecord:
-			m.emitRecords(s, i)
+			m.appendWrite(&next, i)
+			m.emit(next, "record(%d)", i)
 		case n.stage == writingImage:
-			next.nodes[i].writeImage(s.current.sum)
-			next.nodes[i].stage = imageWritten
-			m.emit(next, "write(%d)", i)
+			m.emitData(s, i)
 		case n.record.exists() && (isDone || !m.hasRule(CloseAfterBoth)):
 			m.emitClose(s, i, isMirrored)
 		}
 	}
-	if next := *s; isDone && (!s.isAlone() || !s.getPrimary().record.isOpen()) {
+	if next := *s; isDone && (!s.isAlone() || !s.getPrimary().record.exists()) {
 		next.guest.allowed, next.guest.pinned = s.current.sum, s.current.sum
 		next.guest.isAcknowledged, next.guest.isSealed, next.guest.isLeftOpen = true, s.isAlone(), false
 		next.closablePosition, next.isMirrored = s.current.position, isMirrored
@@ -81,14 +77,18 @@ func (m *model) emitWriteSteps(s *state) {
 	}
 }
 
-// emitRecords lets node i choose its write path.
-func (m *model) emitRecords(s *state, i int) {
-	if next := *s; s.nodes[i].pendingPayload == 0 {
-		m.appendWrite(&next, i, recovery.Logged)
-		m.emit(next, "record(%d)", i)
+// emitData lets node i choose its write path.
+func (m *model) emitData(s *state, i int) {
+	if next := *s; s.nodes[i].payload == 0 || !m.hasRule(ReleaseBeforeWrite) {
+		next.nodes[i].writeImage(s.current.sum)
+		next.nodes[i].stage = imageWritten
+		m.emit(next, "write(%d)", i)
 	}
-	if next := *s; !s.isAlone() {
-		m.appendWrite(&next, i, recovery.ClosedWithPayload)
+	// A resync's target does not know that it is unlisted.
+	if next := *s; !s.isAlone() || i != int(s.primary) {
+		n := &next.nodes[i]
+		n.payload, n.pendingPayload, n.isPayloadOfRecord, n.stage = s.current.sum, s.current.sum, true, imageWritten
+		n.logPosition++
 		m.emit(next, "payload(%d)", i)
 	}
 }
@@ -104,7 +104,8 @@ func (m *model) emitClose(s *state, i int, isMirrored bool) {
 
 // emitFlush includes the publication that a sole node's flush waits for.
 func (m *model) emitFlush(s *state) {
-	if !s.guest.isAcknowledged || s.hasListedNode(func(n *node) bool { return n.record.isOpen() }) {
+	needsClose := func(n *node) bool { return n.record.exists() && (!n.isPayloadOfRecord || s.isAlone()) }
+	if !s.guest.isAcknowledged || s.hasListedNode(needsClose) {
 		return
 	}
 	next := *s
@@ -127,9 +128,9 @@ func (m *model) emitBackgroundSteps(s *state) {
 		if next := *s; n.pendingPayload != 0 {
 			next.nodes[i].writeImage(n.pendingPayload)
 			m.emit(next, "write-back(%d)", i)
-		} else if n.payload != 0 && !n.record.exists() {
+		} else if n.payload != 0 && (!n.isPayloadOfRecord || !m.hasRule(PayloadOutlastsRecord)) {
 			next.nodes[i].payload = 0
-			m.emit(next, "retire(%d)", i)
+			m.emit(next, "release(%d)", i)
 		}
 	}
 }

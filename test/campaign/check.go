@@ -136,7 +136,13 @@ func (p *pair) retainInSync() uint64 {
 
 // crashNodes stops nodes of a pair that is in sync, and checks the images that they leave.
 func (p *pair) crashNodes(signal syscall.Signal, nodes ...*node) {
-	p.checkImagesAfterStop(func() { p.stopNodes(signal, nodes...) }, nodes...)
+	stop := func() { p.stopNodes(signal, nodes...) }
+	if signal != syscall.SIGTERM {
+		p.checkImagesAfterStop(stop, nodes...)
+		return
+	}
+	p.stopInSync(stop, nodes)
+	p.checkStoppedImages(history.ImageOptions{}, nodes...) // A clean stop leaves complete images.
 }
 
 // retainBeforeExclusion waits until the pair is in sync, and calls Retain on every checker just before
@@ -161,8 +167,13 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 }
 
 // checkImagesAfterStop calls stop, which must stop nodes, once the pair is in sync. It holds
-// their images against the writes acknowledged before, during and after that call.
+// their images, with the logs replayed, against the writes acknowledged before, during and after that call.
 func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
+	p.stopInSync(stop, nodes)
+	p.checkCompletedImages(nodes...)
+}
+
+func (p *pair) stopInSync(stop func(), nodes []*node) {
 	retain, interrupted := p.retainBeforeExclusion(nodes), p.expected.Interrupted
 	stop()
 	// The log of a peer that keeps its power explains every torn block.
@@ -172,7 +183,6 @@ func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
 	// Acknowledgements that were sent before the stop may still be on their way to the guests.
 	time.Sleep(acknowledgementDelay)
 	retain()
-	p.checkStoppedImages(history.ImageOptions{}, nodes...)
 }
 
 // completeAndCheckImages requires that the stopped survivor's images hold every acknowledged write,
@@ -180,14 +190,37 @@ func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
 func (p *pair) completeAndCheckImages(survivor *node) {
 	time.Sleep(acknowledgementDelay)
 	p.load.retainVersions()
-	p.runStep("complete the images of "+survivor.name, func(ctx context.Context) error {
-		command := exec.CommandContext(ctx, p.options.Executable, "volume", "complete", "--config", survivor.configPath)
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
-	})
-	p.checkStoppedImages(history.ImageOptions{}, survivor)
+	p.checkCompletedImages(survivor)
+}
+
+// checkCompletedImages is checkStoppedImages after the offline command. Half of the time it then undoes
+// the command's writes, so that the next start must replay them too.
+func (p *pair) checkCompletedImages(nodes ...*node) {
+	var saved []*imageCopy
+	undoes := p.drawBool()
+	for _, server := range nodes {
+		p.runStep("complete the images of "+server.name, func(ctx context.Context) error {
+			for _, volume := range p.load.volumes {
+				if !undoes {
+					break
+				}
+				copied, err := copyImage(server.config.ImagePath(volume.name))
+				if err != nil {
+					return err
+				}
+				saved = append(saved, copied)
+			}
+			command := exec.CommandContext(ctx, p.options.Executable, "volume", "complete", "--config", server.configPath)
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+	}
+	p.checkStoppedImages(history.ImageOptions{}, nodes...)
+	for _, copied := range saved {
+		p.runStep("undo the completion of "+copied.path, func(context.Context) error { return copied.restore() })
+	}
 }
 
 // checkStoppedImages follows retainVersions, and releases them.
@@ -211,9 +244,16 @@ func (p *pair) checkStoppedImages(options history.ImageOptions, nodes ...*node) 
 func (p *pair) checkImages() {
 	p.waitUntil("both images are read while in sync", func(context.Context) error {
 		term := p.retainInSync()
-		var checks []func()
 		for _, volume := range p.load.volumes {
 			defer volume.checker.Release()
+		}
+		for _, server := range p.nodes {
+			if status, err := server.admin.GetStatus(p.ctx); err != nil || status.PayloadBytes > 0 {
+				return errors.Join(err, fmt.Errorf("node %s has %d bytes to write back", server.name, status.PayloadBytes))
+			}
+		}
+		var checks []func()
+		for _, volume := range p.load.volumes {
 			busyBlocks := volume.checker.ListBusyBlocks()
 			var images [2]history.Image
 			for index, server := range p.nodes {

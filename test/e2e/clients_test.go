@@ -95,6 +95,7 @@ func (n *node) formatExt4(volume string) {
 // checkExt4 runs e2fsck on the node's image, and returns the image's path.
 func (n *node) checkExt4(volume string) string {
 	n.t.Helper()
+	n.pair.AwaitWriteBack(n.id)
 	path := n.settings.ImagePath(volume)
 	runCommand(n.t, "/sbin/e2fsck", "-f", "-n", path)
 	return path

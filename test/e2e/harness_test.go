@@ -109,6 +109,7 @@ func (p *pair) waitForSync() *node {
 func (p *pair) requireIdenticalCopies() {
 	p.t.Helper()
 	primary := p.waitForSync()
+	p.AwaitWriteBack(pairtest.Nodes...)
 	for _, volume := range primary.getStatus().Volumes {
 		runCommand(p.t, "qemu-img", "compare", "--force-share", "-f", "raw", "-F", "raw", "-T", "none", p.a.getImagePath(volume), p.b.getImagePath(volume))
 	}

@@ -56,6 +56,7 @@ func TestOperatorUsesStockToolsOverNBD(t *testing.T) {
 	runCommand(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", rawPath, qcow2Path)
 	runCommand(t, "qemu-img", "convert", "-n", "-W", "-f", "qcow2", "-O", "raw", qcow2Path, p.a.formatNBDURI("vm00"))
 	runCommand(t, "nbdcopy", "--connections=4", "--flush", p.a.formatNBDURI("vm00"), p.a.formatNBDURI("vm01"))
+	p.AwaitWriteBack(p.b.id)
 	for _, volume := range []string{"vm00", "vm01"} {
 		runCommand(t, "cmp", rawPath, p.b.settings.ImagePath(volume))
 	}

@@ -22,32 +22,39 @@ type BlockSet map[int64]bool
 
 // ReadImage decodes the regular file at path as a copy of volume. It skips holes.
 func ReadImage(path, volume string) (Image, error) {
+	image, codec := Image{}, newCodec(volume)
+	return image, VisitBlocks(path, func(index int64, content []byte) {
+		var block [sectorsPerBlock]Content
+		for sector := range block {
+			block[sector] = codec.decodeSector(content[sector*SectorSize:], index*sectorsPerBlock+int64(sector))
+		}
+		if block != [sectorsPerBlock]Content{} {
+			image[index] = block
+		}
+	})
+}
+
+// VisitBlocks passes the blocks of the regular file at path to visit. It skips holes.
+func VisitBlocks(path string, visit func(index int64, content []byte)) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	image, codec, buffer := Image{}, newCodec(volume), make([]byte, 64*BlockSize)
+	buffer := make([]byte, 64*BlockSize)
 	for offset := int64(0); ; offset += int64(len(buffer)) {
 		if offset, err = file.Seek(offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
-			return image, nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		offset -= offset % BlockSize
 		length, err := file.ReadAt(buffer, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
+			return err
 		}
 		for start := 0; start+BlockSize <= length; start += BlockSize {
-			index := (offset + int64(start)) / BlockSize
-			var block [sectorsPerBlock]Content
-			for sector := range block {
-				block[sector] = codec.decodeSector(buffer[start+sector*SectorSize:], index*sectorsPerBlock+int64(sector))
-			}
-			if block != [sectorsPerBlock]Content{} {
-				image[index] = block
-			}
+			visit((offset+int64(start))/BlockSize, buffer[start:][:BlockSize])
 		}
 	}
 }

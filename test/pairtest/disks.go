@@ -2,16 +2,19 @@ package pairtest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/tools/guest/client"
 )
 
@@ -24,12 +27,28 @@ func GenerateData(seed uint64, length int) []byte {
 
 // openDirect bypasses the page cache, whose write-back could overwrite a node's writes to adjacent blocks.
 func (p *Pair) openDirect(path string) *os.File {
+	for _, node := range Nodes {
+		p.tryAwaitWriteBack(node)
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_DIRECT, 0)
 	if errors.Is(err, syscall.EINVAL) {
 		file, err = os.OpenFile(path, os.O_RDWR, 0) // tmpfs before Linux 6.6.
 	}
 	require.NoError(p.t, err)
 	return file
+}
+
+// tryAwaitWriteBack is AwaitWriteBack, but gives up on a node that is paused, is under load or awaits its peer.
+func (p *Pair) tryAwaitWriteBack(node block.NodeID) {
+	ctx, cancel := context.WithTimeout(p.t.Context(), 5*time.Second)
+	defer cancel()
+	for {
+		status, _ := p.GetService(node).GetStatus(ctx)
+		if status.PayloadBytes == 0 || status.State == admin.NoQuorum {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // ReadImage reads whole blocks of a file or block device, behind the node's back.
@@ -50,9 +69,18 @@ func (p *Pair) WriteImage(path string, offset int64, data []byte) {
 	require.NoError(p.t, err)
 }
 
+// AwaitWriteBack waits until the images of nodes hold every write. No guest may write meanwhile.
+func (p *Pair) AwaitWriteBack(nodes ...block.NodeID) {
+	p.t.Helper()
+	for _, node := range nodes {
+		p.WaitUntil("the images are complete", func() bool { return p.GetStatus(node).PayloadBytes == 0 })
+	}
+}
+
 // RequireIdentical compares both images of each volume with qemu-img.
 func (p *Pair) RequireIdentical(volumes ...string) {
 	p.t.Helper()
+	p.AwaitWriteBack(A, B)
 	for _, volume := range volumes {
 		output, err := exec.Command("qemu-img", "compare", "-f", "raw", "-F", "raw", "-U", p.GetImagePath(A, volume), p.GetImagePath(B, volume)).CombinedOutput()
 		require.NoError(p.t, err, "volume %s (`make test` installs qemu-img): %s", volume, output)
@@ -68,13 +96,16 @@ func (p *Pair) OpenDisk(node block.NodeID, volume string) *client.Disk {
 	return disk
 }
 
-// WriteVolume writes and flushes data as a guest.
+// WriteVolume writes and flushes data as the only guest, and waits until the images have it.
 func (p *Pair) WriteVolume(node block.NodeID, volume string, offset int64, data []byte) {
 	p.t.Helper()
 	disk := p.OpenDisk(node, volume)
 	defer disk.Close()
 	require.NoError(p.t, disk.Write(p.t.Context(), offset, data))
 	require.NoError(p.t, disk.Flush(p.t.Context()))
+	if p.AwaitWriteBack(node); p.GetStatus(node).PeerConnected {
+		p.AwaitWriteBack(node.Peer())
+	}
 }
 
 // ReadVolume reads as a guest.

@@ -40,6 +40,7 @@ func TestDamageOnBothNodesUnderUnflushedWriteIsNotServedAfterOutage(t *testing.T
 			p := startMarkedPair(t)
 			p.writeUnflushed(firstOldIndex, oldCount, "unflushed")
 			p.writeUnflushed(recentIndex, 1, "later") // The close entry of the previous write precedes its record.
+			p.AwaitWriteBack(pairtest.Nodes...)
 			p.cutPower(pairtest.Nodes...)
 			p.replaceOldBlocks(version, pairtest.Nodes...)
 			p.StartNodes(pairtest.Nodes...)

@@ -30,11 +30,16 @@ func TestBlockHistories(t *testing.T) {
 		}
 		lines := strings.Split(paragraph, "\n")
 		title, steps, expected := lines[0], strings.Join(lines[1:len(lines)-1], " "), lines[len(lines)-1]
+		steps, isLogged := strings.CutPrefix(steps, "with payloads, ")
 		t.Run(title, func(t *testing.T) {
 			forEachSeed(t, 2, func(s *simulation) {
+				s.usesBasePath = !isLogged
 				outcome := runBlockHistory(s, steps)
 				require(outcome == expected, "got the outcome %q, expected %q", outcome, expected)
 			})
+			if !isLogged { // With payloads the outcome may differ, and only the oracle judges it.
+				forEachSeed(t, 1, func(s *simulation) { runBlockHistory(s, steps) })
+			}
 		})
 	}
 }
@@ -68,11 +73,14 @@ func runBlockHistory(s *simulation, steps string) string {
 	h := &blockHistory{checkedRun: startCheckedRun(s)}
 	h.isIdle, h.block = true, h.oracle.getBlock(volumeNames[0], largeAreaIndex)
 	h.addContent("zeros", zeroContent)
+	if !s.usesBasePath { // Only allocated blocks are logged.
+		h.awaitRequest(&block.Request{Op: block.OpWrite, Offset: largeAreaIndex * block.Size, Length: largeAreaBlocks * block.Size})
+	}
 	for _, name := range []string{"old", "v0"} {
 		h.takeBackup(nodeA)
 		h.takeBackup(nodeB)
 		h.writeAndFlush(h.block.index)
-		h.noteWritten(name, h.oracle.getCopy(h.primary, h.block))
+		h.noteWritten(name, h.oracle.getReplayedCopy(h.primary, h.block))
 		h.RunFor(settleTime)
 	}
 	h.noteRecovery()

@@ -138,6 +138,7 @@ func TestDamageAfterBothLosePower(t *testing.T) {
 
 		// The checksums from before the power loss must not make the old content look right.
 		faultyNode := block.NodeID(s.Random.IntN(2))
+		s.awaitWriteBack("vm00", 2)
 		s.Hosts[faultyNode].Disk.SetBlock(damagedPath, 2, old)
 		s.runVerify()
 		requireBlockReport(s.reports, 2, divergence.ChecksumMismatch, faultyNode, true)

@@ -233,10 +233,12 @@ func (g *guests) requireAllowed(subject, volume string, offset int64, data []byt
 	}
 }
 
-// requireOnDisk checks the durable content of a range on a node's disk.
+// requireOnDisk checks the durable content of a range in a node's image or in its log.
 func (g *guests) requireOnDisk(subject string, id block.NodeID, volume string, offset, length int64, counts func(*write) bool) {
 	for index := offset / block.Size; index*block.Size < offset+length; index++ {
-		if !g.oracle.mayBeDamaged(id, volume, index) {
+		payload := g.getPayload(id, volume, index)
+		isLogged := payload != nil && g.histories[volume].isAllowed(index*block.Size, payload, g.Now(), counts)
+		if !isLogged && !g.oracle.mayBeDamaged(id, volume, index) {
 			content := g.Hosts[id].Disk.GetDurableBlock(g.getPath(id, volume), index)
 			g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, content, g.Now(), counts)
 		}
@@ -269,7 +271,7 @@ func (g *guests) isExcluded(id block.NodeID) bool {
 	return g.record.Degraded && g.record.Primary != id
 }
 
-// checkAcknowledgement is rule 1: the write is durable in the image of every node that the witness lists.
+// checkAcknowledgement is rule 1: the write is durable on every node that the witness lists.
 func (g *guests) checkAcknowledgement(a *attachment, w *write) {
 	w.isDegraded = g.isExcluded(a.node.id.Peer()) && g.excludedAt < w.startedAt && !a.node.pair.GetStatus().PeerConnected
 	if w.isDegraded {
@@ -318,8 +320,19 @@ func (g *guests) requireIdenticalAreas() {
 	}
 }
 
+// writeBackTime is the time in which the images of an idle pair become complete.
+const writeBackTime = 100 * time.Millisecond
+
+// awaitWriteBack waits until neither log has a payload of a block, but no longer than an idle pair may take.
+func (s *simulation) awaitWriteBack(volume string, index int64) {
+	s.RunUntil(writeBackTime, func() bool {
+		return s.getPayload(nodeA, volume, index) == nil && s.getPayload(nodeB, volume, index) == nil
+	})
+}
+
 func (s *simulation) requireIdentical(volume string, firstBlock, blockCount int64) {
 	for index := firstBlock; index < firstBlock+blockCount; index++ {
+		s.awaitWriteBack(volume, index)
 		a, b := s.Hosts[nodeA].Disk.GetCurrentBlock(getImagePath(volume), index), s.Hosts[nodeB].Disk.GetCurrentBlock(getImagePath(volume), index)
 		require(bytes.Equal(a, b), "block %d of %s differs", index, volume)
 	}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -61,6 +62,8 @@ type simulation struct {
 	volumeSize int64
 	// hasSmallVolumes gives a checked run 40 volumes.
 	hasSmallVolumes bool
+	// usesBasePath disables the payload path of each node that starts.
+	usesBasePath bool
 	// repeatRate is the share of the guests' writes that repeat an earlier content.
 	repeatRate float64
 	// laneCount is small, so that payloads share a lane in some seeds.
@@ -79,6 +82,9 @@ type simulation struct {
 	swappedAt time.Duration
 	onSwap    func()
 	cleanUp   []func()
+	logs      [2]*logReader
+	// volumeIDs holds the ID of the latest exported volume of each name.
+	volumeIDs map[string]uint64
 }
 
 // node is one process.
@@ -103,11 +109,20 @@ type attachment struct {
 	isClosed bool
 }
 
+var basePathTests sync.Map
+
+// useBasePath makes the runs of the top-level test t log no payloads, so that its small writes stand for large ones.
+func useBasePath(t *testing.T) { basePathTests.Store(t.Name(), true) }
+
 // forEachSeed runs scenario for each seed on all cores, until one fails.
 func forEachSeed(t *testing.T, defaultCount uint64, scenario func(s *simulation)) {
 	count := defaultCount
 	if *seedCount > 0 {
 		count = *seedCount
+	}
+	if _, isSet := basePathTests.Load(strings.Split(t.Name(), "/")[0]); isSet {
+		script := scenario
+		scenario = func(s *simulation) { s.usesBasePath = true; script(s) }
 	}
 	var failureCount atomic.Uint64
 	batchSize := uint64(max(16, 4*runtime.GOMAXPROCS(0))) //nolint:gosec // It is positive.
@@ -140,6 +155,11 @@ func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (trace
 	}
 	s := &simulation{World: world.New(seed, config), seed: seed, poolSize: 64 << 20, volumeSize: volumeSize, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.onSwap, s.OnTurn = func() {}, func(hasEnded bool) { meter.noteTurn(s.World, hasEnded) }
+	s.volumeIDs = map[string]uint64{}
+	for _, host := range s.Hosts {
+		s.logs[host.Node] = &logReader{disk: host.Disk, payloads: map[blockKey]loggedBlock{}}
+		host.Disk.Observer = s.logs[host.Node].observeOperation
+	}
 	s.Witness.OnSwap = func(_ block.NodeID, _, next membership.Record) {
 		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.
 		if next.Term < s.record.Term && !s.mayRepeatTerms {
@@ -246,7 +266,9 @@ func (s *simulation) startOn(host *world.Host) *node {
 	}
 	s.configure(&options)
 	requireNoError(options.CreatePools(s.poolSize))
-	n.pair = pair.New(options)
+	if n.pair = pair.New(options); s.usesBasePath {
+		n.pair.DisablePayloadPath()
+	}
 	s.cleanUp = append(s.cleanUp, n.pair.Abandon)
 	for _, pool := range options.ListPools() {
 		s.cleanUp = append(s.cleanUp, func() { requireNoError(pool.Close()) })
@@ -366,7 +388,7 @@ func (n *node) ApplyExports(offer export.Set) {
 	for _, volume := range offer.Volumes {
 		if n.attachments[volume.Name] == nil {
 			attached := &attachment{Volume: volume, node: n}
-			n.attachments[volume.Name] = attached
+			n.attachments[volume.Name], n.sim.volumeIDs[volume.Name] = attached, volume.ID
 			volume.Executor.Post(func() { n.sim.onExport(attached) })
 		}
 	}

@@ -167,7 +167,7 @@ func (r *checkedRun) requireValidCopiesOnceChecked() {
 	require(r.RunUntil(recoveryTimeout, r.isChecked), "the pair is not in sync and checked")
 	for b := range r.oracle.iterateBlocks() {
 		for _, id := range bothNodes {
-			require(r.oracle.isValid(b, r.oracle.getCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)
+			require(r.oracle.isValid(b, r.oracle.getReplayedCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 	var validCounts [2]int
 	for b := range r.oracle.iterateBlocks() {
 		for _, id := range bothNodes {
-			if r.oracle.isValid(b, r.oracle.getCopy(id, b)) {
+			if r.oracle.isValid(b, r.oracle.getReplayedCopy(id, b)) {
 				validCounts[id]++
 			}
 		}

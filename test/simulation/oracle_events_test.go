@@ -178,6 +178,7 @@ func (b *blockState) requireStableRead(content []byte, startedAt time.Duration) 
 
 // observeOperation follows the effect of each disk operation of id.
 func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
+	o.g.logs[id].observeOperation(path, op)
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
 	for _, b := range node.misdirectedTo {
 		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
@@ -191,7 +192,7 @@ func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 	if op.Err != nil {
 		o.noteError(id, path, op)
 	}
-	blocks := o.listBlocks(volume, op.Offset, max(op.Length, int64(len(op.Data))))
+	blocks := o.listBlocks(volume, op.Offset, max(op.Length, op.GetDataLength()))
 	if op.Kind == store.Sync {
 		blocks = o.blocks[volume]
 	}
@@ -208,7 +209,11 @@ func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 func (o *oracle) noteBlockWrite(id block.NodeID, b *blockState, op *store.Op) {
 	content := zeroContent
 	if op.Kind == store.Write {
-		content = o.g.InternBlock(op.Data[b.index*block.Size-op.Offset:][:block.Size])
+		data := op.Data
+		if len(op.Gathered) > 0 {
+			data = slices.Concat(data, slices.Concat(op.Gathered...))
+		}
+		content = o.g.InternBlock(data[b.index*block.Size-op.Offset:][:block.Size])
 	}
 	o.traceWrite(id, b, content, op.Err)
 	o.requireSafeOverwrite(id, b, content)
@@ -230,7 +235,7 @@ func (o *oracle) noteTear(id block.NodeID, path string, index int64) {
 		return
 	}
 	for _, b := range o.listBlocks(o.g.getVolume(id, path), index*block.Size, block.Size) {
-		b.copies[id].isTorn = len(b.open) > 0
+		b.copies[id].isTorn = len(b.open) > 0 && o.g.getPayload(id, b.volume, b.index) == nil
 	}
 }
 
@@ -273,7 +278,8 @@ func (o *oracle) observeCopy(id block.NodeID, b *blockState) {
 	}
 }
 
-// isExplainedByWrite reports whether id may be applying a write to b: an open one, or one that it has missed.
+// isExplainedByWrite reports whether id may be applying a write to b: an open, a logged or a missed one.
 func (o *oracle) isExplainedByWrite(id block.NodeID, b *blockState) bool {
-	return o.isOpen(b) || b.copies[id].isStale
+	isLogged := o.g.getPayload(nodeA, b.volume, b.index) != nil || o.g.getPayload(nodeB, b.volume, b.index) != nil
+	return o.isOpen(b) || b.copies[id].isStale || isLogged
 }

@@ -81,6 +81,11 @@ func (o *oracle) noteError(id block.NodeID, path string, op *store.Op) {
 	switch isMetadata := strings.HasPrefix(path, metadataDirectory); {
 	case op.Kind == store.Read && isMetadata:
 		n.metadataReadFailedAt = o.g.Now()
+		for _, b := range o.allBlocks { // Without its log, the node's image may lack a write.
+			if path == logPath && o.g.getPayload(id, b.volume, b.index) != nil {
+				b.allowCause(divergence.ChecksumMismatch, id)
+			}
+		}
 		o.noteFault()
 	case op.Kind == store.Read:
 		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
@@ -295,7 +300,7 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 		state := &b.copies[id]
 		switch {
 		case !o.hasStorageFault(id, b):
-			o.g.histories[b.volume].addContent(b.index, state.content, o.g.Now()).isSaved = true
+			o.g.histories[b.volume].addContent(b.index, o.getReplayedCopy(id, b), o.g.Now()).isSaved = true
 		case state.isStale || o.hasLostMetadataOf(id, b.volume):
 			for _, w := range b.writes {
 				w.isSaved = false

@@ -131,7 +131,7 @@ func (o *oracle) noteAcceptedLoss(r volumeRange, source block.NodeID) {
 	}
 	o.acceptedLosses = append(o.acceptedLosses, r)
 	for _, b := range o.listBlocks(r.volume, r.offset, r.length) {
-		if content := o.getCopy(source, b); b.lostAt != 0 && content != nil {
+		if content := o.getReplayedCopy(source, b); b.lostAt != 0 && content != nil {
 			o.g.histories[b.volume].addContent(b.index, content, o.g.Now())
 			b.served = nil
 		}

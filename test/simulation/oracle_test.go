@@ -147,6 +147,14 @@ func (o *oracle) getCopy(id block.NodeID, b *blockState) []byte {
 	return disk.GetCurrentBlock(path, b.index)
 }
 
+// getReplayedCopy is getCopy for a node that replays its log.
+func (o *oracle) getReplayedCopy(id block.NodeID, b *blockState) []byte {
+	if payload := o.g.getPayload(id, b.volume, b.index); payload != nil && !o.hasLostMetadataOf(id, b.volume) {
+		return payload
+	}
+	return o.getCopy(id, b)
+}
+
 // isValid reports whether a read of b may return content.
 func (o *oracle) isValid(b *blockState, content []byte) bool {
 	return content != nil && o.g.histories[b.volume].isAllowed(b.index*block.Size, content, o.g.Now(), anyWrite)

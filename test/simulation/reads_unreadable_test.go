@@ -108,6 +108,7 @@ func (c *scenario) loseWriteBesideReadError(loser block.NodeID, isOutage bool) {
 	c.Witness.SetDown(true)
 	c.RunFor(300 * time.Millisecond)
 	requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
+	c.awaitWriteBack(coldVolume, faultyBlock)
 	newContent := disk.GetCurrentBlock(coldPath, faultyBlock)
 	c.RunFor(commitTime)
 	c.Hosts[loser].PowerOff()

@@ -122,6 +122,7 @@ func TestSoleNodeSurvivesLossOfFirstLogFileAfterConnection(t *testing.T) {
 
 // The first write's last block is written with the second one, while its first block waits for the lock of a read.
 func TestSplitWriteFailsIfBothNodesLoseOnePart(t *testing.T) {
+	useBasePath(t)
 	runScenario(t, func(c *scenario) {
 		c.createColdVolume()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))

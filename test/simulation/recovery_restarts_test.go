@@ -311,6 +311,7 @@ func TestReadSucceedsAfterFailedLogWriteDuringResync(t *testing.T) {
 
 // Only the primary records the write. The truncation makes the secondary no source, so both nodes have a storage fault.
 func TestBadSectorIsUnreadableDuringResyncOfTruncatedImage(t *testing.T) {
+	useBasePath(t)
 	runScenario(t, func(c *scenario) {
 		c.createColdVolume()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 2)) // The truncation removes the second block.

@@ -100,6 +100,7 @@ func TestVerifyFindsDamageThatOnlyOneCheckShows(t *testing.T) {
 		c.lastStamp = originalStamp - 1
 		requireNoError(c.writeBlocks(c.primary, "full", collidingIndex, 1))
 		requireNoError(c.execute("full", &block.Request{Op: block.OpFlush}))
+		c.awaitWriteBack("full", collidingIndex)
 		require(slices.Equal(s.Hosts[nodeB].Disk.GetCurrentBlock(path, collidingIndex), original), "the write has another stamp")
 		require(checksum.Compute(colliding) == checksum.Compute(original), "the checksums do not collide")
 		s.Hosts[nodeB].Disk.SetBlock(path, collidingIndex, colliding)

@@ -159,6 +159,7 @@ func (r *checkedRun) startRequest(volume string, request *block.Request) {
 
 // Under inherent limit 3 the exclusion has never happened, so the secondary is listed and has a record of an unfinished write.
 func TestWriteInFlightAtUndoneExclusionMayBeTorn(t *testing.T) {
+	useBasePath(t)
 	runChecked(t, 4, func(r *checkedRun) {
 		r.isIdle = true
 		r.RunFor(settleTime)

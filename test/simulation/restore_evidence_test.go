@@ -92,6 +92,7 @@ func TestEqualDamageAfterOutageIsNotServed(t *testing.T) {
 
 // The secondary's disk returns to the version before a write whose flush was never answered.
 func TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite(t *testing.T) {
+	useBasePath(t)
 	runChecked(t, 4, func(r *checkedRun) {
 		r.isIdle = true
 		r.RunFor(settleTime)

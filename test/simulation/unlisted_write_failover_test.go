@@ -31,6 +31,7 @@ func (c *scenario) loseRecordsBesideReadError(holder block.NodeID, writeCount in
 }
 
 func TestNodeDoesNotServeBlockWhoseLostWriteOnlyItsOwnLogLists(t *testing.T) {
+	useBasePath(t)
 	for name, test := range map[string]struct {
 		writeCount int
 		losesLog   bool

@@ -11,6 +11,7 @@ import (
 // In the first, that copy is the only one of a flushed write. In the second, the record is open, and the secondary's copy stands.
 
 func TestWriteSurvivesReadErrorBesideRolledBackLog(t *testing.T) {
+	useBasePath(t)
 	runScenario(t, func(c *scenario) {
 		c.writeColdVolume()
 		disk, peerDisk := c.Hosts[c.primary].Disk, c.Hosts[c.secondary].Disk

@@ -94,6 +94,8 @@ type Owner interface {
 	HandleSlowRead()
 	// HandleDeletion precedes the removal of a deleted volume's files.
 	HandleDeletion(entry Entry)
+	// EraseLoggedPayloads durably removes the data of the closed volumes from the log.
+	EraseLoggedPayloads(t *task.Task) error
 	// RemoveFromQuarantine durably removes the saved bytes of the volumes that have had name.
 	RemoveFromQuarantine(t *task.Task, name string) error
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/storage/metadata"
@@ -89,6 +90,9 @@ func (c *volumeSet) finishRemovals(t *task.Task, target metadata.Catalog) {
 		if err == nil {
 			token = noImageToken
 			err = errors.Join(c.removeFromQuarantine(t, entry), c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)))
+		}
+		if err == nil && !faultpoint.IsActive("deletion-keeps-payloads") {
+			err = c.Owner.EraseLoggedPayloads(t)
 		}
 		if err != nil {
 			c.Logger.Warn("cannot remove the files of a deleted volume", "volume", entry.Name, "error", err)

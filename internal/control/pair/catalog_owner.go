@@ -63,6 +63,10 @@ func (o catalogOwner) HandleDeletion(entry catalog.Entry) {
 	o.pair.reporter.ResolveVolume(entry.Name, entry.Size)
 }
 
+func (o catalogOwner) EraseLoggedPayloads(t *task.Task) error {
+	return o.pair.shared.Store.ErasePayloads(t)
+}
+
 func (o catalogOwner) RemoveFromQuarantine(t *task.Task, name string) error {
 	quarantine, now := o.pair.reporter.GetQuarantine(), o.pair.options.WallClock()
 	return t.Offload(func() error { return quarantine.RemoveVolume(name, now) })

@@ -89,10 +89,13 @@ func (p *Pair) acceptContent(t *task.Task) error {
 	if err := p.catalog.ForceTrust(t); err != nil {
 		return err
 	}
+	isRolledBack := new(p.machine.GetState()).MayBeRolledBack()
+	if !p.log.isStarted {
+		p.completeUnlistedImages(t, isRolledBack)
+	}
 	if err := p.startLog(t); err != nil {
 		return err
 	}
-	isRolledBack := new(p.machine.GetState()).MayBeRolledBack()
 	return p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		if v.IsIncomplete() {
 			_ = v.Disconnect(t) // The copied blocks may be the only ones left. After an error, the volume is offline too.

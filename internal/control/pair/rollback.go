@@ -31,6 +31,17 @@ func (p *Pair) inspectReplicas(t *task.Task) {
 
 // inspectClosedReplicas inspects each volume that has a metadata file, on a node whose catalog opens none. An error means that evidence may be lost.
 func (p *Pair) inspectClosedReplicas(t *task.Task) error {
+	return p.forEachClosedReplica(t, func(t *task.Task, id uint64) error {
+		evidence, err := p.shared.Store.ReadEvidence(t, p.Scheduler, id, p.getPaths(id, "").MetadataPrefix)
+		if err == nil {
+			p.applyEvidence(id, evidence)
+		}
+		return err
+	})
+}
+
+// forEachClosedReplica passes the ID of each volume that has a metadata file, and that is not open, to visit.
+func (p *Pair) forEachClosedReplica(t *task.Task, visit func(t *task.Task, id uint64) error) error {
 	var files map[string]int64
 	if err := t.Offload(func() (err error) { files, err = p.options.Files.ListFiles(p.getMetadataPath("volumes")); return err }); err != nil {
 		return err
@@ -38,17 +49,11 @@ func (p *Pair) inspectClosedReplicas(t *task.Task) error {
 	ids := map[uint64]bool{}
 	for name := range files {
 		prefix, _, _ := strings.Cut(name, ".")
-		if id, err := strconv.ParseUint(prefix, 16, 64); err == nil {
+		if id, err := strconv.ParseUint(prefix, 16, 64); err == nil && p.findVolume(id) == nil {
 			ids[id] = true
 		}
 	}
-	return task.ForEach(t, slices.Sorted(maps.Keys(ids)), volumeParallelism, func(t *task.Task, id uint64) error {
-		evidence, err := p.shared.Store.ReadEvidence(t, p.Scheduler, id, p.getPaths(id, "").MetadataPrefix)
-		if err == nil {
-			p.applyEvidence(id, evidence)
-		}
-		return err
-	})
+	return task.ForEach(t, slices.Sorted(maps.Keys(ids)), volumeParallelism, visit)
 }
 
 func (p *Pair) applyEvidence(id uint64, evidence replica.Evidence) {

@@ -64,6 +64,7 @@ func (p *Pair) GetStatus() admin.Status {
 	status.Warnings = append(status.Warnings, p.reporter.ListUnacknowledgedWarnings()...)
 	p.addFaults(&status)
 	p.addFailoverRisks(&status)
+	status.PayloadBytes = p.shared.Store.GetPayloadBytes()
 	for _, pool := range p.options.ListPools() {
 		usedBytes, sizeBytes := pool.GetUsage()
 		status.PoolUsedBytes += usedBytes

@@ -24,10 +24,18 @@ type logState struct {
 	isMirrored  *bool
 	isSwitching bool
 	isStarted   bool
+	// maxPayloadSize replaces the default, unless it is 0.
+	maxPayloadSize int
+	// incarnation is that of the stored record when the log was read.
+	incarnation string
 }
+
+// DisablePayloadPath precedes Start, and makes every write take the base path. Tests stage that path's histories with it.
+func (p *Pair) DisablePayloadPath() { p.log.maxPayloadSize = -1 }
 
 func (p *Pair) openLog(t *task.Task) (err error) {
 	options := &p.options
+	p.log.incarnation = p.stored.Membership.Record.Incarnation
 	var seed [32]byte
 	for index := range seed {
 		seed[index] = byte(options.Random.Uint32())
@@ -36,7 +44,8 @@ func (p *Pair) openLog(t *task.Task) (err error) {
 		Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger,
 		LogPath: p.getMetadataPath(LogName), LogSize: cmp.Or(options.LogSize, replica.DefaultLogSize),
 		DiskID: p.stored.Membership.Disk, Random: rand.NewChaCha8(seed).Uint64, DiskTimeout: options.DiskTimeout,
-		OnFailure: func(err error) { p.Post(func() { p.handleLogFailure(err) }) },
+		MaxPayloadSize: cmp.Or(p.log.maxPayloadSize, replica.DefaultMaxPayloadSize),
+		OnFailure:      func(err error) { p.Post(func() { p.handleLogFailure(err) }) },
 	})
 	if err != nil {
 		p.shared.Store = nil
@@ -73,6 +82,7 @@ func (p *Pair) handleLogFailure(err error) {
 
 // updateLog is a part of each step. The log has two files while no peer mirrors it.
 func (p *Pair) updateLog() {
+	p.shared.Store.MayBeRestored.Store(p.machine.GetState().Record.Incarnation != p.log.incarnation)
 	if position := p.shared.Store.GetLogPosition(); p.log.isStarted || p.shared.Store.GetLogLoss() == nil {
 		p.machine.SetLogPosition(position.Run, uint64(position.Offset))
 	}

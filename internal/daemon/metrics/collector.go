@@ -58,6 +58,7 @@ func (e emitter) addStatus(status admin.Status) {
 	e.addGauge("disk_unallocated_bytes", "Space by which the images in the data directory can grow.", float64(status.Space.UnallocatedBytes))
 	e.addFlag("disk_space_low", "1 if under a tenth of the data directory is free, and the images could fill that, or if its inodes run out.", status.Space.IsLow() || status.Space.LacksInodes)
 	e.addGauge("unacknowledged_divergences", "Repaired or accepted ranges that no operator has acknowledged.", float64(status.UnacknowledgedDivergences))
+	e.addGauge("payload_bytes", "Bytes in the log that the images may still lack.", float64(status.PayloadBytes))
 	e.addGauge("pool_used_bytes", "Bytes of the buffer pool in use.", float64(status.PoolUsedBytes))
 	e.addGauge("pool_size_bytes", "Size of the buffer pool.", float64(status.PoolSizeBytes))
 	e.addGauge("dirty_bytes", "Data that awaits resync.", float64(status.DirtyBytes))

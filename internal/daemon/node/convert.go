@@ -21,19 +21,28 @@ import (
 // Convert converts the data directory of a node that is not running, and returns its earlier format, or 0.
 // The process gives up root, and should exit when it returns.
 func Convert(ctx context.Context, settings *config.Node, allowsUnresolved bool) (format uint32, err error) {
+	err = runWithoutDaemon(ctx, settings, func(n *node) (err error) {
+		format, err = n.convertStore(ctx, allowsUnresolved)
+		return err
+	})
+	return format, err
+}
+
+// runWithoutDaemon gives up root, and runs body with the locks of the node's directories.
+func runWithoutDaemon(ctx context.Context, settings *config.Node, body func(*node) error) error {
 	info, err := os.Stat(settings.MetadataDirectory())
 	if err != nil {
-		return 0, fmt.Errorf("data_directory holds no node: %w", err)
+		return fmt.Errorf("data_directory holds no node: %w", err)
 	}
 	if err := becomeOwner(info); err != nil {
-		return 0, err
+		return err
 	}
 	n := &node{config: settings, logger: logging.New(os.Stderr, logging.Text, settings.LogLevel)}
 	defer logging.Flush(n.logger)
 	if err = n.claimDirectories(ctx); err == nil {
-		format, err = n.convertStore(ctx, allowsUnresolved)
+		err = body(n)
 	}
-	return format, n.close(err)
+	return n.close(err)
 }
 
 // convertStore follows claimDirectories. At the end of ctx it abandons the conversion, and the process must exit.

@@ -16,13 +16,11 @@ const (
 	Adopted
 	// Closed is a record that the node has closed. It has no open one for the block.
 	Closed
-	// ClosedWithPayload is a record that holds the block's data.
-	ClosedWithPayload
 )
 
 // OpenCopy is one listed node's copy of a block with an open record.
 type OpenCopy struct {
-	// Content is the checksum of the bytes in the image, unless IsUnreadable.
+	// Content is the checksum of the bytes that a reader sees, unless IsUnreadable.
 	Content      checksum.Sum
 	IsUnreadable bool
 	// IsBad means that the block is in the replica's set of bad blocks.
@@ -44,7 +42,7 @@ type OpenBlock struct {
 type OpenAction uint8
 
 const (
-	// ChooseNew chooses the bytes of the write. If the source's record is ClosedWithPayload, they are that payload.
+	// ChooseNew chooses the bytes of the write.
 	ChooseNew OpenAction = iota + 1
 	// ChoosePrevious chooses the bytes from before the write.
 	ChoosePrevious
@@ -72,8 +70,8 @@ type OpenDecision struct {
 // DecideOpenBlock is table B.
 func DecideOpenBlock(b OpenBlock) OpenDecision {
 	newSum, previousSum := b.getNewSum(), b.getPreviousSum()
-	newSource, previousSource := b.findNewCopy(newSum), b.findCopy(previousSum)
-	isClosed := slices.ContainsFunc(b.Copies, OpenCopy.isClosed)
+	newSource, previousSource := b.findCopy(newSum), b.findCopy(previousSum)
+	isClosed := slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Closed })
 	isBad := slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsBad })
 	switch {
 	case newSource != NoSource: // Row 1.
@@ -94,8 +92,6 @@ func DecideOpenBlock(b OpenBlock) OpenDecision {
 func AbandonOpenBlock(b OpenBlock) OpenDecision {
 	return OpenDecision{MarkBad, NoSource, b.getNewSum()}
 }
-
-func (c OpenCopy) isClosed() bool { return c.Record == Closed || c.Record == ClosedWithPayload }
 
 // getNewSum returns N, which the checksum in a close entry replaces.
 func (b OpenBlock) getNewSum() checksum.Sum {
@@ -119,14 +115,6 @@ func (b OpenBlock) getPreviousSum() checksum.Sum {
 
 func (b OpenBlock) findCopy(sum checksum.Sum) int {
 	return slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return !c.IsUnreadable && c.Content == sum })
-}
-
-// findNewCopy is findCopy, for which a logged payload is a copy too.
-func (b OpenBlock) findNewCopy(sum checksum.Sum) int {
-	if index := b.findCopy(sum); index != NoSource || sum != b.New {
-		return index
-	}
-	return slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.Record == ClosedWithPayload })
 }
 
 // findWriter returns the first node that did not adopt the record, or else the primary.

@@ -48,10 +48,6 @@ func TestDecideOpenBlock(t *testing.T) {
 		expected OpenDecision
 	}{
 		"the peer has the write": {[]OpenCopy{{Content: previous}, {Content: next}}, OpenDecision{ChooseNew, 1, next}},
-		"only a payload has it": {
-			[]OpenCopy{{Content: previous}, {Content: damaged, Record: ClosedWithPayload}},
-			OpenDecision{ChooseNew, 1, next},
-		},
 		"a close entry replaces N": {
 			[]OpenCopy{{Content: next}, {Content: torn, Record: Closed, Expected: torn}},
 			OpenDecision{ChooseNew, 1, torn},

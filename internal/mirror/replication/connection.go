@@ -97,7 +97,7 @@ func (j Join) GetSeriesStart() replica.Position {
 	return max(j.Own.Position, j.Peer.Position, j.Own.PeerPosition, j.Peer.PeerPosition, j.discardedPosition).GetNextSeries()
 }
 
-// JoinPeer follows BeginMerge on both nodes. It changes neither image.
+// JoinPeer follows BeginMerge on both nodes. From then on, the write-back may change the image.
 func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 	switch {
 	case join.Own.IsRolledBack(join.Peer):
@@ -109,6 +109,7 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 		err = v.Replica.Adopt(t, join.Peer)
 	}
 	if err == nil {
+		v.resolvePayloads(t, join)
 		v.Replica.NotePeerPosition(join.Peer.SharedPosition)
 		v.hasOwnSeries = false
 		if join.takesPeerAttachment() {

@@ -25,9 +25,10 @@ const closeDelay = 10 * time.Millisecond
 
 // peerCall is a request that awaits the secondary's reply.
 type peerCall struct {
-	isDone bool
-	status uint64
-	reply  []byte
+	// isLogged means that the peer has taken the payload path. The status is then wire.StatusOK.
+	isDone, isLogged bool
+	status           uint64
+	reply            []byte
 	// writeBytes is the size of the payload, and lane has borrowed that unless it is nil.
 	writeBytes int
 	lane       *lane
@@ -176,5 +177,8 @@ func (c *caller) handleReply(answer *reply) {
 		call.lane.inFlightBytes.Add(-int64(call.writeBytes))
 	}
 	call.isDone, call.status, call.reply = true, answer.status, answer.payload
+	if answer.status == wire.StatusLogged {
+		call.isLogged, call.status = true, wire.StatusOK
+	}
 	call.onReply()
 }

@@ -32,6 +32,8 @@ type primary struct {
 	startedWriteCount int
 	// zeroedBlockCount counts the blocks of the mirrored zeroings since the latest one that has waited for a flush.
 	zeroedBlockCount int64
+	// unloggedCount counts the closed writes that a node has not logged. A flush has covered the first flushedCount.
+	unloggedCount, flushedCount uint64
 	// diskOperationCount counts the writes and syncs on the local disk, including those of repairs.
 	diskOperationCount int
 	// isRestarting means that the started attempts are void, and wait for their disk operations.
@@ -49,6 +51,8 @@ type attempt struct {
 	isMirrored   bool
 	step         attemptStep
 	localErr     error
+	// coveredCount is primary.unloggedCount at the start of a flush.
+	coveredCount uint64
 }
 
 // attemptStep is the progress of an attempt on this node.
@@ -85,6 +89,10 @@ func (p *primary) startWaiting() {
 		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !faultpoint.IsActive("no-epoch-wait") {
 			break
 		}
+		if op.header.Type == wire.Flush && p.isFlushed() {
+			v.complete(p.waiting.Pop(), nil)
+			continue
+		}
 		if op.failedDecisionCount > maxFetchRetryCount {
 			v.complete(p.waiting.Pop(), block.ErrIO)
 			continue
@@ -97,6 +105,13 @@ func (p *primary) startWaiting() {
 		p.startAttempt(p.waiting.Pop())
 	}
 	p.isStarting = false
+}
+
+// isFlushed reports that a flush has nothing to do. A write that both nodes have logged needs no close entry.
+func (p *primary) isFlushed() bool {
+	v := p.volume
+	isCovered := p.flushedCount == p.unloggedCount || faultpoint.IsActive("flush-skips-unlogged-write")
+	return isCovered && v.caller != nil && !v.policy.IsSoleAuthority && v.hasLease()
 }
 
 // needsDecision reports that the record of op would hide an open one. An earlier attempt of op has the same content, so it may.
@@ -154,6 +169,7 @@ func (p *primary) startAttempt(op *operation) {
 		payload = v.appendAttachment(op)
 	}
 	if op.isFlush() {
+		op.coveredCount = p.unloggedCount
 		p.startSync(op)
 	} else {
 		p.startedWriteCount++
@@ -161,13 +177,14 @@ func (p *primary) startAttempt(op *operation) {
 		op.header.Position = v.reservePosition()
 		op.write.Record = replica.Record{Position: op.header.Position, Blocks: op.header.Blocks, Sums: op.getSums()}
 		op.write.Data, op.write.KeepAllocated = op.data, op.header.Flags&wire.KeepAllocated != 0
+		op.write.MayLog = op.isMirrored && !v.policy.IsSoleAuthority || faultpoint.IsActive("sole-node-logs-payloads")
 		v.Replica.Append(&op.write)
 		op.write.Apply()
 	}
 	if op.isMirrored {
 		v.caller.start(&op.call, &op.header, op.getSums(), payload)
 	} else {
-		op.call.isDone, op.call.status = true, wire.StatusOK
+		op.call.isDone, op.call.isLogged, op.call.status = true, false, wire.StatusOK
 	}
 }
 
@@ -195,6 +212,7 @@ func (p *primary) advance(op *operation) {
 		p.closeRecord(op)
 	// A listed peer that has completed the write cannot have taken over. An excluded one proves nothing.
 	case op.isMirrored && (!v.policy.IsSoleAuthority || faultpoint.IsActive("acknowledge-mirrored-without-lease")) || v.hasLease():
+		p.flushedCount = max(p.flushedCount, op.coveredCount)
 		p.finishAttempt(op, nil)
 	default:
 		p.pollLease()
@@ -205,6 +223,9 @@ func (p *primary) advance(op *operation) {
 func (p *primary) closeRecord(op *operation) {
 	v := p.volume
 	v.Replica.CloseRecord(op.header.Position, !op.isMirrored)
+	if !op.write.IsLogged() || !op.call.isLogged {
+		p.unloggedCount++
+	}
 	if op.isMirrored {
 		v.caller.scheduleClose()
 		if v.comparison.isListed(op.header.Blocks) {

@@ -15,6 +15,8 @@ func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
 			return err
 		}
 	}
+	v.keepRejectedPayloads(t)
+	v.Replica.AcceptPayloads()
 	if !faultpoint.IsActive("promotion-keeps-attachment") { // Its client may know of writes that this replica lacks.
 		v.Replica.SetAttachment(v.reservePosition(), block.AttachmentValue{})
 	}

@@ -190,6 +190,7 @@ func (s *secondary) applyWrite(request *peerRequest) {
 			header.Sequence = 0
 		}
 		request.write.Data, request.write.KeepAllocated = request.getPayload(), header.Flags&wire.KeepAllocated != 0
+		request.write.MayLog = true
 		request.write.Apply()
 	}
 }
@@ -251,6 +252,8 @@ func (s *secondary) reply(request *peerRequest, payload []byte, err error) {
 		header.Argument, payload = wire.StatusNoSpace, nil
 	} else if err != nil {
 		header.Argument, payload = wire.StatusIOError, nil
+	} else if request.header.Type == wire.Write && !request.isRepair() && request.write.IsLogged() {
+		header.Argument = wire.StatusLogged
 	}
 	if header.Sequence != 0 || !faultpoint.IsActive("acknowledge-before-done") {
 		s.link.send(outgoingFrame{header: header, payload: payload})

@@ -180,6 +180,7 @@ func New(shared *Shared, scheduler *task.Scheduler, id uint64, name string, path
 	}
 	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
 	v.sendOrder.Start, v.locks.Grant = (*operation).enterSendOrder, func(owner *lockOwner) { owner.onGrant() }
+	v.Replica.OnWriteBackError = v.handleWriteBackError
 	v.primary.volume, v.hasInheritedRecords = v, true
 	return v
 }
@@ -199,6 +200,7 @@ func (v *Volume) SetPolicy(policy Policy) {
 	v.policy = policy
 	if policy.IsStandalone {
 		v.failure = nil // The only copy carries on, and fails the requests that it cannot execute.
+		v.Replica.AcceptPayloads()
 	}
 	if startsRefusing {
 		v.AbortStarted()
@@ -220,6 +222,13 @@ func (v *Volume) failDisk(err error) {
 	if v.failure == nil || errors.Is(v.failure, ErrDiskFull) && !errors.Is(cause, ErrDiskFull) {
 		v.failure = fmt.Errorf("volume %s: %w", v.name, cause)
 		v.shared.OnDiskFailure(v.failure)
+	}
+}
+
+// handleWriteBackError leaves a full disk to the next write, which takes the base path and fails on it too.
+func (v *Volume) handleWriteBackError(err error) {
+	if !isNoSpace(err) {
+		_ = v.handleDiskError(err)
 	}
 }
 

@@ -69,6 +69,8 @@ const (
 	StatusOK uint64 = iota
 	StatusIOError
 	StatusNoSpace
+	// StatusLogged is StatusOK for a Write whose payload is in the log, so a flush need not wait for its close entry.
+	StatusLogged
 )
 
 const (

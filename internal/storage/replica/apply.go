@@ -7,6 +7,7 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
+	"twindisk/internal/storage/wal"
 )
 
 // This file gives each entry its effect, both when it is appended and when it is replayed.
@@ -16,7 +17,7 @@ import (
 func (r *Replica) logEntry(e *entry, done func(error)) {
 	e.volumeID, e.peerPosition = r.volumeID, r.GetPeerPosition()
 	r.encoded = e.appendTo(r.encoded[:0])
-	r.lastOffset = r.writer.Append(r.encoded, nil, done)
+	r.lastOffset = r.writer.Append(r.encoded, e.content, done)
 }
 
 // commitEntry adds e lazily to the log, and applies it.
@@ -29,6 +30,7 @@ func (r *Replica) commitEntry(e entry) {
 func (r *Replica) applyEntry(e *entry) {
 	r.position = max(r.position, e.position)
 	r.NotePeerPosition(e.peerPosition)
+	r.Image.payloads.applyEntry(e, 0)
 	record := Record{Position: e.position, Blocks: e.blocks, Sums: e.sums}
 	switch e.kind {
 	case kindRecord:
@@ -53,7 +55,17 @@ func (r *Replica) applyEntry(e *entry) {
 		r.state.OwnSeriesStart = 0
 	case kindAttachment:
 		r.state.Attachment = volumestate.Attachment{Value: *e.attachment, Position: uint64(e.position)}
-	case kindAdvance:
+	case kindAdvance, kindPayload, kindRelease:
+	}
+}
+
+// applyEntry gives s the effect of e, which is in the batch at offset.
+func (s *payloadSet) applyEntry(e *entry, offset wal.Offset) {
+	switch {
+	case e.kind == kindPayload:
+		s.insert(e.blocks.First, e.content, e.position, offset)
+	case e.kind == kindRelease, e.kind == kindSettlement && !faultpoint.IsActive("settlement-keeps-payload"):
+		s.remove(e.blocks, e.position)
 	}
 }
 

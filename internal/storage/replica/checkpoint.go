@@ -6,32 +6,64 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/storage/wal"
 )
 
-// Checkpoint stores the state with its unclosed records, and returns the offset from which the replica still needs the log.
-// It waits for neither the log nor the image, so neither a full ring nor a stalled image can block it.
-func (r *Replica) Checkpoint(t *task.Task) (wal.Offset, error) {
+// Checkpoint stores the state with its unclosed records and its payloads, and returns the offset from which the replica
+// still needs the log. It waits for neither the log nor the image, so neither a full ring nor a stalled image can block it.
+func (r *Replica) Checkpoint(t *task.Task) (wal.Offset, error) { return r.checkpoint(t, false) }
+
+// checkpoint with mayLag leaves the recent payloads in the log.
+func (r *Replica) checkpoint(t *task.Task, mayLag bool) (wal.Offset, error) {
 	r.checkpointLock.Lock(t)
 	defer r.checkpointLock.Unlock()
-	return r.checkpointLocked(t)
+	return r.checkpointLocked(t, mayLag)
 }
 
-func (r *Replica) checkpointLocked(t *task.Task) (wal.Offset, error) {
+func (r *Replica) checkpointLocked(t *task.Task, mayLag bool) (wal.Offset, error) {
+	var maxLag wal.Offset
+	if mayLag {
+		maxLag = wal.Offset(r.store.getRingShare())
+	}
+	previous := r.state.ReplayOffset
+	replayOffset, err := r.storeState(t, maxLag)
+	// The state has no space of its own for payloads, so on a full disk they all stay in the log.
+	if errors.Is(err, unix.ENOSPC) && !faultpoint.IsActive("checkpoint-needs-space-for-payloads") {
+		r.state.ReplayOffset = previous
+		replayOffset, err = r.storeState(t, wal.MaxSize)
+	}
+	return replayOffset, r.store.countDiskError(r.metadataPrefix, err)
+}
+
+// storeState leaves the payloads of the last maxLag bytes in the log.
+func (r *Replica) storeState(t *task.Task, maxLag wal.Offset) (wal.Offset, error) {
 	durable, header := r.store.log.GetDurable(), &r.state.Header
+	replayOffset := r.findReplayOffset(durable.Offset, maxLag)
 	header.Position, header.PeerPosition = uint64(r.position), r.peerPosition.Load()
-	header.ReplayOffset, header.LogRun, header.LogOffset = uint64(durable.Offset), durable.Run, uint64(durable.Offset)
+	header.ReplayOffset, header.LogRun, header.LogOffset = uint64(replayOffset), durable.Run, uint64(durable.Offset)
 	if !faultpoint.IsActive("checkpoint-retires-open-records") {
 		r.state.Records = r.encodeUnclosed()
 	}
+	for _, e := range r.listStoredPayloads(replayOffset, durable.Offset) {
+		r.state.Records = appendStoredEntry(r.state.Records, &e)
+	}
 	defer r.Image.Stall.End(r.Image.Stall.Begin())
-	return durable.Offset, r.store.countDiskError(r.metadataPrefix, r.state.Store(t))
+	return replayOffset, r.state.Store(t)
 }
 
-// encodeUnclosed returns an entry for each open or pending record, after its size, in the order of their positions.
+// appendStoredEntry appends the size of e, e and its content, which is at most one block.
+func appendStoredEntry(encoded []byte, e *entry) []byte {
+	size := entryHeaderSize + sumSize*len(e.sums) + len(e.content)
+	return append(e.appendTo(binary.LittleEndian.AppendUint16(encoded, uint16(size))), e.content...)
+}
+
+// encodeUnclosed returns an entry for each open or pending record, in the order of their positions.
 func (r *Replica) encodeUnclosed() (encoded []byte) {
 	records, pending := slices.Clone(r.open.records), r.pending.Items()
 	for index := range pending {
@@ -45,19 +77,23 @@ func (r *Replica) encodeUnclosed() (encoded []byte) {
 		if record.isAdopted {
 			e.flags = flagAdopted
 		}
-		encoded = e.appendTo(binary.LittleEndian.AppendUint16(encoded, uint16(entryHeaderSize+sumSize*len(e.sums))))
+		encoded = appendStoredEntry(encoded, &e)
 	}
 	return encoded
 }
 
-// applyUnclosed opens the records in a result of encodeUnclosed.
+// applyUnclosed restores the records and the payloads of a checkpoint.
 func (r *Replica) applyUnclosed(encoded []byte) error {
 	for len(encoded) > 0 {
 		if len(encoded) < 2 || int(binary.LittleEndian.Uint16(encoded)) > len(encoded)-2 {
 			return errors.New("the checkpoint has a truncated record")
 		}
 		end := 2 + int(binary.LittleEndian.Uint16(encoded))
-		decoded, err := decodeEntry(encoded[2:end])
+		contentStart := end
+		if end > 2+block.Size {
+			contentStart -= block.Size
+		}
+		decoded, err := decodeEntry(encoded[2:contentStart], encoded[contentStart:end])
 		if err != nil {
 			return err
 		}

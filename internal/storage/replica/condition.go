@@ -33,11 +33,20 @@ func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) er
 			return err
 		}
 	}
+	if rejectsPayloads(condition) {
+		r.writeBack.lock.Lock(t)
+		defer r.writeBack.lock.Unlock()
+	}
 	r.checkpointLock.Lock(t)
 	defer r.checkpointLock.Unlock()
 	r.applyCondition(condition)
-	_, err := r.checkpointLocked(t)
+	_, err := r.checkpointLocked(t, false)
 	return err
+}
+
+// rejectsPayloads reports that a replica in condition may have later writes than its log.
+func rejectsPayloads(condition volumestate.Condition) bool {
+	return (condition == volumestate.RolledBack || condition == volumestate.NeverCopied) && !faultpoint.IsActive("replay-rolled-back-log")
 }
 
 // applyCondition changes only the memory. A further defect does not hide a worse one.
@@ -52,6 +61,11 @@ func (r *Replica) applyCondition(condition volumestate.Condition) {
 		// The image need not be the one that those writes were changing, so no content may pass as torn.
 		r.open.removeBetween(1, math.MaxUint64, r.storeSums)
 		r.state.Dirty.Add(rangeset.Range{Count: r.state.GetBlockCount()})
+	}
+	if rejectsPayloads(condition) {
+		r.RejectPayloads()
+	} else if condition == volumestate.Current {
+		r.expectRejectedPayloads()
 	}
 	if condition == volumestate.RolledBack && !faultpoint.IsActive("rollback-keeps-unknown-sums") {
 		r.rejectUnknownSums()
@@ -94,6 +108,7 @@ func (s *Store) ReadEvidence(t *task.Task, scheduler *task.Scheduler, volumeID u
 		return Evidence{}, err
 	}
 	loss, err := r.replayState(t)
+	r.Image.payloads.clear()
 	return r.GetEvidence(), errors.Join(loss, err, r.state.Close(t))
 }
 

@@ -24,6 +24,8 @@ const (
 	kindOwnSeries
 	kindSharedSeries
 	kindAttachment
+	kindPayload
+	kindRelease
 )
 
 type entryFlags uint8
@@ -40,7 +42,7 @@ const (
 var allowedFlags = map[entryKind]entryFlags{
 	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad,
 	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindOwnSeries: 0, kindSharedSeries: 0,
-	kindAttachment: 0,
+	kindAttachment: 0, kindPayload: 0, kindRelease: 0,
 }
 
 const (
@@ -62,6 +64,8 @@ type entry struct {
 	sums []checksum.Sum
 	// attachment takes the place of sums in an entry of kindAttachment. It is nil in any other.
 	attachment *block.AttachmentValue
+	// content has the blocks of an entry of kindPayload. It is not a part of the encoding.
+	content []byte
 }
 
 func (e *entry) appendTo(data []byte) []byte {
@@ -80,8 +84,8 @@ func (e *entry) appendTo(data []byte) []byte {
 	return data
 }
 
-// decodeEntry parses and validates a result of appendTo. It does not retain data.
-func decodeEntry(data []byte) (entry, error) {
+// decodeEntry parses and validates a result of appendTo. It retains content, but not data.
+func decodeEntry(data, content []byte) (entry, error) {
 	if len(data) < entryHeaderSize || (len(data)-entryHeaderSize)%sumSize != 0 {
 		return entry{}, fmt.Errorf("a log entry has the invalid length %d", len(data))
 	}
@@ -89,7 +93,7 @@ func decodeEntry(data []byte) (entry, error) {
 	e := entry{
 		kind: entryKind(data[0]), flags: entryFlags(data[1]), volumeID: binary.LittleEndian.Uint64(data[2:]),
 		position: Position(binary.LittleEndian.Uint64(data[10:])), peerPosition: Position(binary.LittleEndian.Uint64(data[18:])),
-		blocks: rangeset.Range{First: int64(first), Count: int64(count)},
+		blocks: rangeset.Range{First: int64(first), Count: int64(count)}, content: content,
 	}
 	encoded := data[entryHeaderSize:]
 	if e.kind == kindAttachment && len(encoded) == block.AttachmentSize {
@@ -107,7 +111,9 @@ func decodeEntry(data []byte) (entry, error) {
 
 func (e *entry) isWellFormed() bool {
 	allowed, isKnown := allowedFlags[e.kind]
-	if e.kind == kindAttachment && e.attachment == nil {
+	hasContent := e.kind == kindPayload
+	if e.kind == kindAttachment && e.attachment == nil || hasContent != (len(e.content) > 0) ||
+		hasContent && int64(len(e.content)) != e.blocks.Count*block.Size {
 		return false
 	}
 	mayHaveSums := e.kind == kindRecord || e.kind == kindSettlement

@@ -34,6 +34,7 @@ type testNode struct {
 	store      *Store
 	replicas   []*Replica
 	schedulers []*task.Scheduler
+	logSize    int64
 }
 
 func newTestWorld(seed uint64) *world.World {
@@ -43,7 +44,11 @@ func newTestWorld(seed uint64) *world.World {
 }
 
 func newTestNode(tb testing.TB, w *world.World, node block.NodeID, volumeCount int) *testNode {
-	n := &testNode{TB: tb, world: w, host: w.Hosts[node], replicas: make([]*Replica, volumeCount)}
+	return newNodeWithLog(tb, w, node, volumeCount, wal.MinSize)
+}
+
+func newNodeWithLog(tb testing.TB, w *world.World, node block.NodeID, volumeCount int, logSize int64) *testNode {
+	n := &testNode{TB: tb, world: w, host: w.Hosts[node], replicas: make([]*Replica, volumeCount), logSize: logSize}
 	tb.Cleanup(n.abandonTasks)
 	n.startProcess(func(t *task.Task, r *Replica) error { return r.Create(t, testLayout, volumestate.Current, true) })
 	return n
@@ -71,8 +76,9 @@ func (n *testNode) startProcess(load func(t *task.Task, r *Replica) error) {
 	logScheduler := n.newScheduler()
 	options := Options{
 		Files: process.FileSystem(), Volatile: process.VolatileStore(), Checksums: checksum.NewCache(1 << (12 + 6*n.world.Random.IntN(3))),
-		Logger: slog.New(slog.DiscardHandler), LogPath: testLogPath, LogSize: wal.MinSize, DiskID: "disk",
-		Random: n.world.NewProcessRandom().Uint64,
+		Logger: slog.New(slog.DiscardHandler), LogPath: testLogPath, LogSize: n.logSize, DiskID: "disk",
+		MaxPayloadSize: DefaultMaxPayloadSize,
+		Random:         n.world.NewProcessRandom().Uint64,
 	}
 	n.mustRun(logScheduler, func(t *task.Task) (err error) {
 		n.store, err = OpenStore(t, logScheduler, options)
@@ -157,13 +163,20 @@ func newRecord(r *Replica, blocks rangeset.Range, value byte) Record {
 
 // writePending fills blocks with value, and leaves the record pending. It returns the position 0 if it has appended none.
 func writePending(t *task.Task, r *Replica, blocks rangeset.Range, value byte) (Position, error) {
+	w := Write{}
+	err := executeWrite(t, r, &w, blocks, value)
+	return w.Position, err
+}
+
+// executeWrite is writePending with the options in w.
+func executeWrite(t *task.Task, r *Replica, w *Write, blocks rangeset.Range, value byte) error {
 	if err := r.MakeRoom(t); err != nil {
-		return 0, err
+		return err
 	}
-	w := Write{Record: newRecord(r, blocks, value), Data: contents[value][:blocks.Count*block.Size]}
-	return w.Position, t.AwaitError(func(done func(error)) {
+	w.Record, w.Data = newRecord(r, blocks, value), contents[value][:blocks.Count*block.Size]
+	return t.AwaitError(func(done func(error)) {
 		w.OnDone = done
-		r.Append(&w)
+		r.Append(w)
 		w.Apply()
 	})
 }
@@ -198,7 +211,7 @@ func (n *testNode) getSummary() (summary Summary) {
 // wrapLog writes to r until the log has gone around twice.
 func (n *testNode) wrapLog(r *Replica, blocks rangeset.Range) {
 	n.mustRun(r.Scheduler, func(t *task.Task) (err error) {
-		for end := n.store.GetLogPosition().Offset + 2*wal.MinSize; err == nil && n.store.GetLogPosition().Offset < end; {
+		for end := n.store.GetLogPosition().Offset + 2*wal.Offset(n.logSize); err == nil && n.store.GetLogPosition().Offset < end; {
 			err = writeClosed(t, r, blocks, 9)
 		}
 		return err

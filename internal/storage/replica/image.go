@@ -16,7 +16,7 @@ import (
 // allocationStepBytes bounds one operation that allocates space, so that it does not count as a stall.
 const allocationStepBytes = 64 << 20
 
-var errSyncFailedMeanwhile = errors.New("a sync of the image failed while the zeroing was in flight")
+var errSyncFailedMeanwhile = errors.New("a sync of the image failed while the change was in flight")
 
 // Image is the raw file or block device of a replica. Only the replica's executor may use it.
 type Image struct {
@@ -37,6 +37,8 @@ type Image struct {
 	syncLock         task.Mutex
 	syncFailureCount int
 	slowReads        slowReads
+	payloads         payloadSet
+	allocation       allocation
 }
 
 // Open opens the image. Only with create may it be missing.
@@ -76,6 +78,8 @@ func (i *Image) close(t *task.Task) error {
 	if i.file == nil {
 		return nil
 	}
+	i.allocation.lock.Lock(t)
+	defer i.allocation.lock.Unlock()
 	return t.Offload(i.file.Close)
 }
 
@@ -115,8 +119,14 @@ func (i *Image) zeroDurably(t *task.Task, blocks rangeset.Range, keepAllocated b
 	if keepAllocated {
 		op.Kind = store.WriteZeros
 	}
+	defer i.allocation.noteZeroed(blocks)
+	return i.changeDurably(t, func() error { return i.Run(t, &op) })
+}
+
+// changeDurably runs change, and syncs what that has written.
+func (i *Image) changeDurably(t *task.Task, change func() error) error {
 	failureCount := i.syncFailureCount
-	err := i.Run(t, &op)
+	err := change()
 	if err == nil && !faultpoint.IsActive("zeroing-not-durable") {
 		err = i.sync(t)
 	}

@@ -38,7 +38,9 @@ func (r *Replica) Create(t *task.Task, layout Layout, condition volumestate.Cond
 		if err != nil {
 			return err
 		}
-		if !erase {
+		if erase {
+			r.Image.allocation.mapped.Add(allBlocks)
+		} else {
 			r.forgetSums(r.GetBlocks(), condition == volumestate.RolledBack)
 		}
 		r.state.Image, r.state.HasForeignContent = layout.Image, layout.HasForeignContent
@@ -83,6 +85,7 @@ func (r *Replica) load(t *task.Task, body func(t *task.Task) error) error {
 	if err != nil && r.state != nil {
 		err = errors.Join(err, r.state.Close(t))
 		r.state = nil
+		r.Image.payloads.clear()
 	}
 	return err
 }
@@ -98,6 +101,10 @@ func (r *Replica) Open(t *task.Task, layout Layout) error {
 		loss, err := r.loadState(t, layout)
 		if err != nil {
 			return err
+		}
+		r.replayPayloads()
+		if rejectsPayloads(r.state.Condition) {
+			r.RejectPayloads()
 		}
 		if loss != nil {
 			r.store.options.Logger.Error("the volume's metadata is lost or old, so every block will be compared with the peer's",
@@ -218,9 +225,10 @@ func (s *Store) ReadImageFile(t *task.Task, scheduler *task.Scheduler, volumeID 
 	return state.Image, state.GetBlockCount() * block.Size, state.Close(t)
 }
 
-// Close closes the files of a replica without operations in flight. It stores nothing.
+// Close closes the files of a replica without operations in flight. It completes the image, and stores nothing else.
 func (r *Replica) Close(t *task.Task) (err error) {
 	if r.state != nil {
+		r.stopWriteBack(t)
 		r.store.removeReplica(t, r)
 		if r.lastOffset != 0 {
 			_ = r.syncLog(t) // No entry may follow the checkpoint of a later replica of the volume.

@@ -15,6 +15,7 @@ import (
 	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
+	"twindisk/internal/storage/wal"
 	"twindisk/test/simulation/world"
 )
 
@@ -77,7 +78,9 @@ func (w *workload) writeBlocks(t *task.Task, blocks rangeset.Range, histories []
 	for index := range histories {
 		histories[index].unanswered, histories[index].isSealed = append(histories[index].unanswered, getSum(value)), false
 	}
-	position, err := writePending(t, r, blocks, value)
+	write := Write{MayLog: !isAlone && w.world.DrawBool(0.8)}
+	err := executeWrite(t, r, &write, blocks, value)
+	position := write.Position
 	if w.world.DrawBool(0.01) {
 		t.Sleep(100 * time.Millisecond) // The peer is slow, so checkpoints meet the pending record.
 	}
@@ -140,6 +143,7 @@ func (w *workload) checkAfterRestart() {
 	r := w.replicas[w.index]
 	require.Equal(w, volumestate.Current, r.GetCondition())
 	w.mustRun(r.Scheduler, func(t *task.Task) error {
+		r.AcceptPayloads()
 		for index := range w.blocks {
 			w.blocks[index].isLocked = false
 			if err := w.checkBlock(t, int64(index)); err != nil {
@@ -170,7 +174,7 @@ func TestAcknowledgedWritesSurviveFaults(t *testing.T) {
 
 func runRandomFaults(t *testing.T, seed uint64, faults world.DiskFaults) {
 	const volumeCount, taskCount, restartCount = 3, 4, 6
-	n := newTestNode(t, newTestWorld(seed), block.NodeA, volumeCount)
+	n := newNodeWithLog(t, newTestWorld(seed), block.NodeA, volumeCount, wal.MinSize<<(seed%4))
 	var workloads [volumeCount]workload
 	for range restartCount {
 		n.host.Disk.Faults = faults

@@ -29,6 +29,7 @@ type Read struct {
 	disk         store.Op
 	lookup       checksum.Lookup
 	sums         [checksum.MaxLookupCount]checksum.Sum
+	payloads     []*payload
 	stallToken   uint32
 	startedAt    time.Duration
 	pendingCount int
@@ -42,7 +43,13 @@ func (r *Replica) StartRead(d *Read, blocks rangeset.Range, buffer []byte) {
 	d.replica, d.pendingCount, d.stallToken, d.startedAt = r, 2, r.Image.Stall.Begin(), r.Now()
 	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
 	d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]
-	r.Image.file.Submit(&d.disk)
+	d.payloads = r.Image.payloads.retain(d.payloads[:0], blocks)
+	if int64(len(d.payloads)) < blocks.Count {
+		r.Image.file.Submit(&d.disk)
+	} else {
+		d.disk.Err = nil
+		r.Defer(d.disk.OnDone)
+	}
 	if r.state.Table.Lookup(&d.lookup) {
 		d.handlePartDone()
 	}
@@ -55,6 +62,8 @@ func (d *Read) getBlocks() rangeset.Range {
 func (d *Read) handleDiskDone() {
 	image := &d.replica.Image
 	image.Stall.End(d.stallToken)
+	overlayPayloads(d.payloads, d.lookup.First, d.disk.Data)
+	image.payloads.dropReferences(d.payloads)
 	if d.disk.Err != nil {
 		image.store.ReadErrors.Add(1)
 		if image.isSlowSince(d.startedAt) {

@@ -6,6 +6,8 @@
 //	open.go          creating a replica, or loading it and replaying the log
 //	entry.go         the log's entries, and apply.go their effect
 //	write.go         a guest's write: append its record, write the image, close the record
+//	payload_path.go  or log its data too. payloads.go keeps that in memory, and write_back.go copies it to the image
+//	allocation.go    the blocks whose write-back needs no space
 //	open_records.go  the records of interrupted writes, until settle.go executes a decision
 //	read.go          checked reads; examine.go and screen.go describe blocks for a comparison
 //	connection.go    what two replicas exchange, and the dirty set
@@ -13,7 +15,7 @@
 //	checkpoint.go    storing the state, so that the log can reuse space
 //
 // Invariants:
-//   - A guest's write changes the image only after its record is durable, and is durable when it ends.
+//   - A guest's write changes the image only after its record is durable, and is durable there or in the log when it ends.
 //   - Records are appended in the order of their positions.
 //   - The table has a block's expected checksum, or while its newest record is open, the previous one.
 package replica
@@ -59,6 +61,8 @@ func GetMaxMetadataBytes(sizeBytes int64) int64 {
 type Replica struct {
 	*task.Scheduler
 	Image Image
+	// OnWriteBackError receives each failure to copy payloads to the image. The replica keeps them, and tries again.
+	OnWriteBackError func(error)
 
 	store          *Store
 	volumeID       uint64
@@ -74,8 +78,11 @@ type Replica struct {
 	// peerSlot is nil unless the replica is open.
 	peerSlot atomic.Pointer[peerSlot]
 	// pending holds the records from Append until they are closed or abandoned, in the order of their positions.
-	pending fifo.Queue[pendingRecord]
-	open    openRecords
+	pending   fifo.Queue[pendingRecord]
+	open      openRecords
+	writeBack writeBack
+	// rejected holds the payloads of a log that is rolled back. Nothing reads them or writes them back.
+	rejected payloadSet
 	// encoded is the memory for encoding an entry.
 	encoded []byte
 	// lastOffset is that of the batch with the latest entry, or 0 before the first.
@@ -91,6 +98,7 @@ type Replica struct {
 func New(owner *Store, scheduler *task.Scheduler, volumeID uint64, paths Paths) *Replica {
 	r := &Replica{Scheduler: scheduler, store: owner, volumeID: volumeID, metadataPrefix: paths.MetadataPrefix}
 	r.Image.Path, r.Image.store, r.Image.scheduler = paths.Image, owner, scheduler
+	r.Image.payloads.nodeUsedCount, r.OnWriteBackError = &owner.payloadCount, func(error) {}
 	r.writer = owner.log.NewWriter(scheduler.Executor)
 	return r
 }

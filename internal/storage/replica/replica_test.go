@@ -263,7 +263,7 @@ func FuzzDecodeEntry(f *testing.F) {
 	f.Add((&entry{kind: kindAttachment, attachment: &block.AttachmentValue{1}}).appendTo(nil))
 	f.Add(make([]byte, entryHeaderSize))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeEntry(data); err == nil {
+		if decoded, err := decodeEntry(data, nil); err == nil {
 			require.True(t, slices.Equal(data, decoded.appendTo(nil)))
 			require.LessOrEqual(t, decoded.blocks.End(), int64(maxBlockCount))
 		}

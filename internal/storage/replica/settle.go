@@ -55,6 +55,9 @@ func (r *Replica) Settle(t *task.Task, s Settlement) error {
 }
 
 func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
+	if err := r.writeBackBlocks(t, s.Blocks); err != nil { // The settlement ends their payloads.
+		return err
+	}
 	switch s.Change {
 	case WriteContent:
 		var op store.Op

@@ -74,13 +74,15 @@ func (s *slowReads) forgetFailures(blocks rangeset.Range) {
 // readForScan runs the Read in op, unless that would only stall the disk and fail again.
 // With mayExtendTimeout, a read that is known to be slow gets the longer timeout.
 func (i *Image) readForScan(t *task.Task, op *store.Op, mayExtendTimeout bool) error {
-	switch blocks := getReadBlocks(op); {
-	case i.slowReads.predictsFailure(blocks, i.scheduler.Now()):
-		return unix.EIO
-	case mayExtendTimeout && i.slowReads.blocks.Overlaps(blocks):
-		return i.recordScanRead(t, op, i.runSlowRead)
-	}
-	return i.recordScanRead(t, op, i.Run)
+	return i.readThroughPayloads(op, func() error {
+		switch blocks := getReadBlocks(op); {
+		case i.slowReads.predictsFailure(blocks, i.scheduler.Now()):
+			return unix.EIO
+		case mayExtendTimeout && i.slowReads.blocks.Overlaps(blocks):
+			return i.recordScanRead(t, op, i.runSlowRead)
+		}
+		return i.recordScanRead(t, op, i.Run)
+	})
 }
 
 // recordScanRead passes the Read in op to run, and remembers its duration and result.

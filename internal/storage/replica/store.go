@@ -38,6 +38,8 @@ type Options struct {
 	// LogPath names the log's first file. LogSize applies when the log is created.
 	LogPath string
 	LogSize int64
+	// MaxPayloadSize is the size of the largest write that may take the payload path.
+	MaxPayloadSize int
 	// DiskID identifies the node's data directory, so that no other one's files are taken for its own.
 	DiskID string
 	// Random returns numbers that guests cannot predict. Only the store's executor calls it.
@@ -79,6 +81,7 @@ type Store struct {
 	failure, checkpointErr atomic.Pointer[error]
 
 	isStarted atomic.Bool
+	payloadState
 
 	// Only the log's executor uses the remaining fields. lock serializes Start, checkpoints and changes of replicas.
 	lock     task.Mutex
@@ -99,7 +102,9 @@ const (
 
 // volumeLog holds the entries of one volume.
 type volumeLog struct {
-	entries []loggedEntry
+	// entries lacks the payloads, of which payloads has the unreleased ones.
+	entries  []loggedEntry
+	payloads payloadSet
 	// isIncomplete means that a replica has appended further ones, and was then closed.
 	isIncomplete bool
 }
@@ -122,16 +127,24 @@ func OpenStore(t *task.Task, scheduler *task.Scheduler, options Options) (*Store
 		}
 		var decodeErr error
 		s.log, s.summary, err = wal.Open(t, scheduler, logOptions, func(found wal.Entry) {
-			decoded, err := decodeEntry(found.Data)
-			decodeErr = cmp.Or(decodeErr, err)
-			entries := s.unreplayed[decoded.volumeID].entries
-			s.unreplayed[decoded.volumeID] = volumeLog{entries: append(entries, loggedEntry{decoded, found.Offset})}
+			decodeErr = cmp.Or(decodeErr, s.addUnreplayed(found))
 		})
 		if err == nil && decodeErr != nil {
 			return errors.Join(fmt.Errorf("read the log %s: %w", options.LogPath, decodeErr), s.log.Close(t))
 		}
 		return err
 	})
+}
+
+func (s *Store) addUnreplayed(found wal.Entry) error {
+	decoded, err := decodeEntry(found.Data, found.Payload)
+	volume := s.unreplayed[decoded.volumeID]
+	volume.payloads.applyEntry(&decoded, found.Offset)
+	if decoded.kind != kindPayload {
+		volume.entries = append(volume.entries, loggedEntry{decoded, found.Offset})
+	}
+	s.unreplayed[decoded.volumeID] = volume
+	return err
 }
 
 // GetLogLoss returns why the log was unusable at OpenStore, or nil. Every replica that existed then is rolled back.
@@ -157,7 +170,7 @@ func (s *Store) Start(t *task.Task) error {
 		if s.GetLogLoss() == nil {
 			err = s.log.Start(t)
 		} else if err = s.log.Reset(t, s.options.LogSize, 0, nil); err == nil {
-			err = s.checkpointLocked(t) // No entry may follow a checkpoint that names the erased log.
+			err = s.checkpointLocked(t, false) // No entry may follow a checkpoint that names the erased log.
 		}
 		if err != nil {
 			return err
@@ -254,18 +267,45 @@ func (s *Store) Checkpoint(t *task.Task) error {
 		if s.phase != storeStarted {
 			return nil
 		}
-		err := s.checkpointLocked(t)
+		err := s.checkpointLocked(t, true)
 		s.checkpointErr.Store(&err)
 		return err
 	})
 }
 
-func (s *Store) checkpointLocked(t *task.Task) error {
+// ErasePayloads overwrites the payloads of the closed replicas in the log's files. It may write twice the ring's size.
+func (s *Store) ErasePayloads(t *task.Task) error {
+	return t.Call(s.log.Scheduler, func(t *task.Task) error {
+		if s.log.IsErased() {
+			return nil
+		}
+		end := s.log.GetDurable().Offset
+		if s.GetPayloadBytes() > 0 {
+			t.Sleep(4 * writeBackDelay) // The checkpoint then stores only what a healthy image has received since.
+		}
+		err := s.runLocked(t, func(t *task.Task) error {
+			if s.phase != storeStarted {
+				return wal.ErrNotStarted
+			}
+			return s.checkpointLocked(t, false)
+		})
+		if err != nil {
+			return err
+		}
+		if s.log.GetStart() < end {
+			return errors.New("the disk is too full for a checkpoint that retires the log's payloads")
+		}
+		return s.log.EraseRetired(t)
+	})
+}
+
+// checkpointLocked with mayLag does not retire the recent payloads.
+func (s *Store) checkpointLocked(t *task.Task, mayLag bool) error {
 	start := s.log.GetDurable().Offset
 	err := task.ForEach(t, s.replicas, checkpointParallelism, func(t *task.Task, r *Replica) error {
 		var replayOffset wal.Offset
 		err := t.Call(r.Scheduler, func(t *task.Task) (err error) {
-			replayOffset, err = r.Checkpoint(t)
+			replayOffset, err = r.checkpoint(t, mayLag)
 			return err
 		})
 		start = min(start, replayOffset)
@@ -314,7 +354,7 @@ func (s *Store) Stop(t *task.Task) error {
 		if previous != storeStarted {
 			return nil
 		}
-		return s.checkpointLocked(t)
+		return s.checkpointLocked(t, false)
 	})
 }
 

@@ -36,16 +36,20 @@ type Write struct {
 	Data []byte
 	// KeepAllocated forbids a zeroing to deallocate.
 	KeepAllocated bool
+	// MayLog permits the payload path. It is needed from Apply on.
+	MayLog bool
 	// OnDone receives nil once the write is durable. It may run inside Cancel.
 	OnDone func(error)
 
 	replica *Replica
-	// awaitedCount counts what must precede the image write: the record and Apply.
+	// awaitedCount counts what must precede the image write: the record and Apply. A logged write awaits its payload.
 	awaitedCount int
-	err          error
-	stallToken   uint32
-	disk         store.Op
-	onLogged     func(error)
+	// overlapsPayload means that an earlier payload of the blocks was unreleased when the record was appended.
+	overlapsPayload, isLogged bool
+	err                       error
+	stallToken                uint32
+	disk                      store.Op
+	onLogged, onPayloadLogged func(error)
 }
 
 // pendingRecord is the record of a Write.
@@ -97,9 +101,10 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 // Append logs the record of w, whose position must exceed GetPosition.
 func (r *Replica) Append(w *Write) {
 	if w.replica == nil {
-		w.onLogged, w.disk.OnDone = w.finishStep, w.handleDiskDone
+		w.onLogged, w.onPayloadLogged, w.disk.OnDone = w.finishStep, w.handlePayloadLogged, w.handleDiskDone
 	}
 	w.replica, w.awaitedCount, w.err, r.position = r, 2, nil, w.Position
+	w.overlapsPayload, w.isLogged = r.Image.payloads.overlaps(w.Blocks), false
 	done := w.onLogged
 	if faultpoint.IsActive("write-before-record-commit") {
 		w.awaitedCount, done = 1, nil
@@ -110,8 +115,18 @@ func (r *Replica) Append(w *Write) {
 	r.pending.Push(added)
 }
 
-// Apply writes w to the image, as soon as its record is durable.
-func (w *Write) Apply() { w.finishStep(nil) }
+// Apply logs the data of w, or writes it to the image as soon as its record is durable.
+func (w *Write) Apply() {
+	w.isLogged = w.replica.takesPayloadPath(w)
+	if w.isLogged {
+		w.replica.logPayload(w)
+	} else {
+		w.finishStep(nil)
+	}
+}
+
+// IsLogged reports that Apply has taken the payload path, so a flush need not wait for the close entry.
+func (w *Write) IsLogged() bool { return w.isLogged }
 
 // Cancel replaces Apply for a write whose data has not arrived.
 func (w *Write) Cancel() { w.finishStep(ErrCancelled) }
@@ -121,8 +136,11 @@ func (w *Write) finishStep(err error) {
 	w.awaitedCount--
 	switch image := &w.replica.Image; {
 	case w.awaitedCount > 0:
-	case w.err != nil:
+	case w.err != nil || w.isLogged:
 		w.finish(w.err)
+	case w.overlapsPayload && !faultpoint.IsActive("image-write-over-payload"):
+		w.overlapsPayload, w.awaitedCount = false, 1
+		w.replica.Go(func(t *task.Task) { w.finishStep(w.replica.evictPayloads(t, w.Blocks)) })
 	case len(w.Sums) == 0:
 		w.replica.Go(func(t *task.Task) { w.finish(image.zeroDurably(t, w.Blocks, w.KeepAllocated)) })
 	default:
@@ -136,6 +154,7 @@ func (w *Write) handleDiskDone() {
 	image := &w.replica.Image
 	image.Stall.End(w.stallToken)
 	if w.disk.Err == nil || faultpoint.IsActive("ignored-write-error") {
+		image.noteAllocated(w.Blocks)
 		w.finish(nil)
 	} else {
 		w.finish(image.noteFailedWrite(w.disk.Err))
@@ -177,6 +196,7 @@ func (r *Replica) CloseRecord(position Position, isAlone bool) {
 	closed.hasEnded = true
 	r.closeBlocks(closed.getRecord(), flags)
 	r.logEntry(&entry{kind: kindClose, flags: flags, position: position, blocks: rangeset.Range{Count: 1}}, nil)
+	r.releasePayloads(closed.blocks, false)
 	r.dropEnded()
 }
 

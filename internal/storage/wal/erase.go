@@ -1,20 +1,21 @@
 package wal
 
 import (
-	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
-	"twindisk/internal/platform/store"
 )
+
+// IsErased reports that the files are known to hold no payload. Only the log's executor may call it.
+func (l *Log) IsErased() bool { return l.erasedEnd >= l.pipeline.payloadEnd }
 
 // EraseRetired durably overwrites the payloads of all batches that were retired or torn before the call,
 // in both files. Appends and checkpoints continue meanwhile. It writes up to twice the size of the ring.
 func (l *Log) EraseRetired(t *task.Task) error {
 	p := &l.pipeline
-	if l.erasedEnd >= p.payloadEnd {
+	if l.IsErased() {
 		return l.checkWritable()
 	}
-	zeros, start := bufferpool.AllocateAligned(stepSize), p.start
+	start := p.start
 	for offset, end := start, start+Offset(l.ring.size); offset < end; t.Yield() {
 		err := l.runMaintenance(t, func() error {
 			// The space of a retired offset belongs to the same offset in a later lap.
@@ -24,7 +25,7 @@ func (l *Log) EraseRetired(t *task.Task) error {
 			}
 			step := offsetRange{first, min(first+min(stepSize, end-offset), p.start+size)}
 			offset += step.end - step.start
-			return l.eraseStep(t, step, zeros)
+			return l.eraseStep(t, step)
 		})
 		if err != nil {
 			return err
@@ -41,7 +42,7 @@ func (l *Log) EraseRetired(t *task.Task) error {
 }
 
 // eraseStep zeroes the parts of step in which a file holds no unretired batch. Batches wait until it has ended.
-func (l *Log) eraseStep(t *task.Task, step offsetRange, zeros []byte) error {
+func (l *Log) eraseStep(t *task.Task, step offsetRange) error {
 	p := &l.pipeline
 	unwritten := offsetRange{max(step.start, p.submitted), step.end}
 	unmirrored := offsetRange{step.start, min(step.end, p.submitted, p.mirrorStart)}
@@ -54,11 +55,7 @@ func (l *Log) eraseStep(t *task.Task, step offsetRange, zeros []byte) error {
 	}
 	err := l.ring.forEachFile(t, func(t *task.Task, fileIndex int) error {
 		for _, erased := range ranges[fileIndex] {
-			if erased.start >= erased.end {
-				continue
-			}
-			buffer := zeros[:erased.end-erased.start]
-			if err := l.ring.transfer(t, store.Write, fileIndex, erased.start, buffer); err != nil {
+			if err := l.ring.zeroRange(t, fileIndex, erased); err != nil {
 				return err
 			}
 		}

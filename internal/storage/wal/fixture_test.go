@@ -27,7 +27,6 @@ const (
 type testEntry struct {
 	offset        Offset
 	data, payload []byte
-	ref           PayloadRef
 	isDone        bool
 	err           error
 }
@@ -141,7 +140,7 @@ func (f *fixture) open() error {
 	err := f.runTask(func(t *task.Task) (err error) {
 		f.log, f.summary, err = Open(t, f.scheduler, options, func(e Entry) {
 			f.found = append(f.found, &testEntry{
-				offset: e.Offset, data: slices.Clone(e.Data), payload: slices.Clone(e.Payload), ref: e.PayloadRef,
+				offset: e.Offset, data: slices.Clone(e.Data), payload: slices.Clone(e.Payload),
 			})
 		})
 		return err
@@ -243,7 +242,7 @@ func getBlockIndex(offset Offset) int64 {
 func (f *fixture) delayBatch(path string, delay time.Duration) {
 	fileOffset := getBlockIndex(f.log.GetEnd()) * block.Size
 	f.disk.GetExtraDelay = func(opPath string, op *store.Op) time.Duration {
-		if opPath == path && op.Kind == store.Write && op.Offset == fileOffset {
+		if opPath == path && (op.Kind == store.Write || op.Kind == store.WriteZeros) && op.Offset == fileOffset {
 			f.disk.GetExtraDelay = nil
 			return delay
 		}

@@ -104,11 +104,8 @@ func decodeEntries(entries []Entry, h batchHeader, content []byte) ([]Entry, boo
 		entry := Entry{Offset: h.offset, Data: slices.Clip(remaining[dataStart:][:dataLength])}
 		if payloadSize > 0 {
 			entry.Payload = slices.Clip(content[payloadStart:][:payloadSize])
-			entry.PayloadRef = PayloadRef{
-				offset: h.offset + Offset(payloadStart), size: payloadSize,
-				checksum: littleEndian.Uint64(remaining[entryHeaderSize:]),
-			}
-			if !entry.PayloadRef.matches(entry.Payload) && !faultpoint.IsActive("log-accepts-torn-payload") {
+			isValid := xxh3.Hash(entry.Payload) == littleEndian.Uint64(remaining[entryHeaderSize:])
+			if !isValid && !faultpoint.IsActive("log-accepts-torn-payload") {
 				return entries, false
 			}
 		}

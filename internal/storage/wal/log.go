@@ -328,11 +328,7 @@ func (l *Log) GetFreeBytes() int64 {
 }
 
 // GetSize returns the size of the ring, or 0 for a Missing log.
-func (l *Log) GetSize() int64 {
-	l.queue.mutex.Lock()
-	defer l.queue.mutex.Unlock()
-	return l.queue.size
-}
+func (l *Log) GetSize() int64 { return l.queue.size.Load() }
 
 // GetMaxEntrySize returns the limit for the total length of an entry's data and payload.
 func (l *Log) GetMaxEntrySize() int { return getMaxEntrySize(l.GetSize()) }

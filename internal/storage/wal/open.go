@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/zeebo/xxh3"
-
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/faultpoint"
@@ -46,20 +44,7 @@ type Entry struct {
 	// Offset is the result of the entry's Append.
 	Offset        Offset
 	Data, Payload []byte
-	PayloadRef    PayloadRef
 }
-
-// PayloadRef locates a payload. The zero value is no payload.
-type PayloadRef struct {
-	offset   Offset
-	size     int
-	checksum uint64
-}
-
-// GetSize returns the length of the payload.
-func (r PayloadRef) GetSize() int { return r.size }
-
-func (r PayloadRef) matches(payload []byte) bool { return xxh3.Hash(payload) == r.checksum }
 
 // Open syncs and reads the log, and passes its entries to visit in order. It creates missing files, but writes nothing.
 // visit precedes the summary, and also gets the entries of a Damaged log, including those after a gap.
@@ -155,21 +140,4 @@ func (l *Log) readHeader(t *task.Task, fileIndex int) (newest header, readErr er
 		}
 	}
 	return newest, readErr
-}
-
-// ReadPayload reads an unretired payload into the first ref.GetSize() bytes of the aligned buffer, and verifies it.
-func (l *Log) ReadPayload(t *task.Task, ref PayloadRef, buffer []byte) error {
-	var readErr error
-	for fileIndex := range fileCount {
-		if l.ring.files[fileIndex] == nil {
-			return ErrClosed
-		}
-		err := l.ring.transfer(t, store.Read, fileIndex, ref.offset, buffer[:ref.size])
-		if err == nil && ref.matches(buffer[:ref.size]) {
-			return nil
-		}
-		readErr = cmp.Or(readErr, err)
-	}
-	return fmt.Errorf("read the payload at offset %d of the log %s: %w", ref.offset, l.options.Path,
-		cmp.Or(readErr, errors.New("checksum mismatch")))
 }

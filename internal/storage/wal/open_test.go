@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 )
@@ -233,25 +232,6 @@ func TestPayloadDoesNotPassAsBatch(t *testing.T) {
 	f.checkpointAll()
 	f.losePower()
 	f.requireRestart() // The payload is now at the end.
-}
-
-func TestReadPayload(t *testing.T) {
-	f := newFixture(t, 1)
-	f.appendBatches(10, 5)
-	f.checkpointAll()
-	f.setMirrored(true)
-	entry := f.appendBatches(1, 5)[0]
-	require.Greater(t, getBlockIndex(entry.offset), getBlockIndex(f.log.GetEnd()), "the batch does not wrap")
-	f.requireRestart(entry)
-	ref, buffer := f.found[0].ref, bufferpool.AllocateAligned(8*block.Size)
-	readPayload := func(t *task.Task) error { return f.log.ReadPayload(t, ref, buffer) }
-	for _, path := range []string{testPath, mirrorPath} {
-		clear(buffer)
-		f.requireSuccess(readPayload)
-		require.Equal(t, entry.payload, buffer[:ref.GetSize()])
-		f.disk.DamageBlock(path, slotCount)
-	}
-	require.ErrorContains(t, f.runTask(readPayload), "checksum mismatch")
 }
 
 func TestContainsExposesRollback(t *testing.T) {

@@ -26,6 +26,7 @@ type queue struct {
 
 	// These change under the mutex, and may be read without it.
 	durable     atomic.Uint64
+	size        atomic.Int64
 	isCongested atomic.Bool
 	// failure is the result of all entries that are not durable. While it is set, no batch is in flight,
 	// and no batch refers to a writer's payload.
@@ -35,7 +36,6 @@ type queue struct {
 	// refusal is nil while the log accepts entries.
 	refusal error
 	runs    runList
-	size    int64
 	// start is the first unretired batch, and end follows the sealed ones. The open batch begins at end.
 	start, end Offset
 	sealed     fifo.Queue[*batch]
@@ -54,7 +54,7 @@ type roomWaiter struct {
 
 func (q *queue) getDurable() Offset { return Offset(q.durable.Load()) }
 
-func (q *queue) getFreeBytes() int64 { return q.size - int64(q.end-q.start) }
+func (q *queue) getFreeBytes() int64 { return q.size.Load() - int64(q.end-q.start) }
 
 func (q *queue) getRefusal() error {
 	q.mutex.Lock()
@@ -70,7 +70,7 @@ func (q *queue) addEntry(w *Writer, data, payload []byte, payloadChecksum uint64
 	if q.refusal != nil {
 		return q.end, q.refusal
 	}
-	maxSize := getMaxEntrySize(q.size)
+	maxSize := getMaxEntrySize(q.size.Load())
 	if size > maxSize {
 		panic(fmt.Sprintf("wal: an entry has %d bytes, more than the limit of %d", size, maxSize))
 	}
@@ -224,7 +224,8 @@ func (q *queue) clearFailure() {
 func (q *queue) setHistory(h header, end Offset, refusal error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.refusal, q.runs, q.size, q.start, q.end, q.isPipelineAsleep = refusal, h.runs, h.size, h.start, end, true
+	q.refusal, q.runs, q.start, q.end, q.isPipelineAsleep = refusal, h.runs, h.start, end, true
+	q.size.Store(h.size)
 	q.durable.Store(uint64(end))
 	q.updateCongestionLocked()
 }
@@ -244,7 +245,7 @@ func (q *queue) waitForRoom(added roomWaiter) {
 }
 
 func (q *queue) updateCongestionLocked() {
-	isCongested := q.refusal == nil && q.failure.Load() == nil && q.getFreeBytes() < q.size/4
+	isCongested := q.refusal == nil && q.failure.Load() == nil && q.getFreeBytes() < q.size.Load()/4
 	if isCongested != q.isCongested.Load() {
 		q.isCongested.Store(isCongested)
 	}

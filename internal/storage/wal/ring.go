@@ -105,6 +105,18 @@ func (r *ring) writeZeros(t *task.Task, fileIndex int, start, end int64) error {
 	return r.runOp(t, fileIndex, &store.Op{Kind: store.Sync})
 }
 
+// zeroRange durably zeroes offsets in a file.
+func (r *ring) zeroRange(t *task.Task, fileIndex int, offsets offsetRange) error {
+	for offset := offsets.start; offset < offsets.end; {
+		size := min(int64(offsets.end-offset), int64(r.getContiguousSize(offset)))
+		if err := r.writeZeros(t, fileIndex, r.getFileOffset(offset), r.getFileOffset(offset)+size); err != nil {
+			return err
+		}
+		offset += Offset(size)
+	}
+	return nil
+}
+
 // allocateFiles extends a lost or truncated file, so that each batch is an overwrite.
 func (r *ring) allocateFiles(t *task.Task) error {
 	return r.forEachFile(t, func(t *task.Task, fileIndex int) error {

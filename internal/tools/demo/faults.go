@@ -20,6 +20,10 @@ import (
 
 func (d *demo) damageAndRepair(ctx context.Context) error {
 	volume := cluster.FormatVolumeName(0)
+	isComplete := func(status admin.Status) bool { return status.PayloadBytes == 0 }
+	if _, err := d.waitForStatus(ctx, block.NodeB, "complete its images", isComplete); err != nil {
+		return err
+	}
 	image, err := os.OpenFile(d.configs[block.NodeB].ImagePath(volume), os.O_RDWR, 0)
 	if err != nil {
 		return err

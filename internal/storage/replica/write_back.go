@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/fifo"
+	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/wal"
+)
+
+// This file copies payloads from memory to the image, in passes that each end with one sync.
+
+const (
+	// writeBackDelay precedes each pass, so that its payloads share a sync.
+	writeBackDelay = 20 * time.Millisecond
+	// writeBackRetryDelay precedes it after an error.
+	writeBackRetryDelay = 500 * time.Millisecond
+	// writeBackDepth is the number of writes that a pass submits before it lets guests' requests run.
+	writeBackDepth = 4
+)
+
+// writeBack is the state of a replica's write-back.
+type writeBack struct {
+	// appended holds the offset of each payload entry whose callback has yet to run.
+	appended fifo.Queue[wal.Offset]
+	// queue retains the payloads for the next pass.
+	queue []*payload
+	// isSuspended lasts from Open until AcceptPayloads, and from Close on.
+	isSuspended bool
+	// isScheduled means that a timer will start a pass, and isRunning that one has started.
+	isScheduled, isRunning bool
+	// err is that of the latest attempt. While it is set, no write is logged.
+	err error
+
+	// lock is held during writes and their sync, so that no older payload of a block is in flight beside a newer one.
+	lock         task.Mutex
+	ops          [writeBackDepth]store.Op
+	pendingCount int
+	onDone       func()
+	scratch      []*payload
+}
+
+func (r *Replica) queueWriteBack(blocks rangeset.Range) {
+	r.writeBack.queue = r.Image.payloads.retain(r.writeBack.queue, blocks)
+	r.scheduleWriteBack()
+}
+
+func (r *Replica) scheduleWriteBack() {
+	switch w := &r.writeBack; {
+	case w.isRunning || len(w.queue) == 0:
+	case w.err == nil && r.Image.payloads.usedCount > r.store.getVolumeShare()/2:
+		r.startPass()
+	case !w.isScheduled:
+		delay := writeBackDelay
+		if w.err != nil {
+			delay = writeBackRetryDelay
+		}
+		w.isScheduled = true
+		r.After(delay, func() {
+			w.isScheduled = false
+			r.startPass()
+		})
+	}
+}
+
+func (r *Replica) startPass() {
+	w := &r.writeBack
+	if w.isRunning || w.isSuspended || r.Image.offlineCause != nil {
+		return
+	}
+	w.isRunning = true
+	r.Go(func(t *task.Task) {
+		w.lock.Lock(t)
+		defer w.lock.Unlock()
+		t.Yield() // The write that has started the pass is acknowledged first.
+		list := w.queue
+		w.queue = make([]*payload, 0, len(list))
+		if r.writePayloads(t, list) == nil {
+			r.Image.payloads.dropReferences(list)
+		} else {
+			w.queue = append(w.queue, list...)
+		}
+		w.isRunning = false
+		r.scheduleWriteBack()
+	})
+}
+
+// WriteBack makes the image durably hold every payload, unless those await AcceptPayloads.
+func (r *Replica) WriteBack(t *task.Task) error {
+	if r.writeBack.isSuspended {
+		return nil
+	}
+	return r.writeBackBlocks(t, allBlocks)
+}
+
+// CompleteImage follows Open, accepts the payloads on an operator's word, and returns the number of their blocks.
+// It refuses those of a log that is known to be rolled back.
+func (r *Replica) CompleteImage(t *task.Task, isRolledBack bool) (blockCount int64, err error) {
+	blockCount = r.Image.payloads.usedCount
+	if r.rejected.usedCount > 0 || isRolledBack && blockCount > 0 || r.store.GetLogLoss() != nil {
+		return 0, errors.New("its metadata is lost or old, so the log is not replayed: start the node, and see its status")
+	}
+	return blockCount, r.writeBackBlocks(t, allBlocks)
+}
+
+// writeBackBlocks makes the image durably hold the payloads of blocks.
+func (r *Replica) writeBackBlocks(t *task.Task, blocks rangeset.Range) error {
+	if !r.Image.payloads.overlaps(blocks) {
+		return nil
+	}
+	r.writeBack.lock.Lock(t)
+	defer r.writeBack.lock.Unlock()
+	list := r.Image.payloads.retain(nil, blocks)
+	defer r.Image.payloads.dropReferences(list)
+	return r.writePayloads(t, list)
+}
+
+// writePayloads durably writes those of list that the image needs, and releases them. The caller holds the lock.
+// After an error they stay in memory and in the checkpoints, so readers still see them.
+func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
+	w, image := &r.writeBack, &r.Image
+	list = slices.DeleteFunc(slices.Clone(list), func(p *payload) bool { return p.isWritten || !image.payloads.isNewest(p) })
+	if len(list) == 0 {
+		w.err = nil
+		return nil
+	}
+	durable := r.store.log.GetDurable().Offset
+	if slices.ContainsFunc(list, func(p *payload) bool { return p.offset >= durable }) { // The log has failed.
+		if w.err = r.syncLog(t); w.err != nil {
+			return w.err
+		}
+	}
+	sortPayloads(list)
+	if w.err = image.changeDurably(t, func() error { return r.writeRuns(t, list) }); w.err != nil {
+		w.err = fmt.Errorf("write %d logged blocks back: %w", len(list), w.err)
+		r.OnWriteBackError(w.err)
+		if !faultpoint.IsActive("failed-write-back-drops-payloads") {
+			return w.err
+		}
+	}
+	for _, written := range list {
+		written.isWritten = true
+	}
+	for len(list) > 0 {
+		count := countAdjacent(list)
+		r.releasePayloads(rangeset.Range{First: list[0].index, Count: int64(count)}, false)
+		list = list[count:]
+	}
+	return nil
+}
+
+// countAdjacent returns the number of payloads at the start of a sorted list that one write can take.
+func countAdjacent(list []*payload) int {
+	count := 1
+	for count < min(len(list), MaxWriteBlockCount) && list[count].index == list[0].index+int64(count) {
+		count++
+	}
+	return count
+}
+
+// writeRuns writes a sorted list to the image, without a sync.
+func (r *Replica) writeRuns(t *task.Task, list []*payload) (err error) {
+	w, image := &r.writeBack, &r.Image
+	for len(list) > 0 && err == nil {
+		token, opCount := image.Stall.Begin(), 0
+		t.Await(func(resume func()) {
+			w.onDone = resume
+			for ; opCount < len(w.ops) && len(list) > 0; opCount++ {
+				count := countAdjacent(list)
+				w.submitRun(image, &w.ops[opCount], list[:count])
+				list = list[count:]
+			}
+		})
+		image.Stall.End(token)
+		for index := range opCount {
+			err = cmp.Or(err, w.ops[index].Err)
+		}
+		t.Yield()
+	}
+	return err
+}
+
+func (w *writeBack) submitRun(image *Image, op *store.Op, run []*payload) {
+	if op.OnDone == nil {
+		op.OnDone = w.handleWrite
+	}
+	image.prepareWrite(op, rangeset.Range{First: run[0].index, Count: int64(len(run))}, run[0].content)
+	op.IsDurable, op.Gathered = false, op.Gathered[:0]
+	for _, next := range run[1:] {
+		op.Gathered = append(op.Gathered, next.content)
+	}
+	w.pendingCount++
+	image.file.Submit(op)
+}
+
+func (w *writeBack) handleWrite() {
+	w.pendingCount--
+	if w.pendingCount == 0 {
+		w.onDone()
+	}
+}
+
+// stopWriteBack completes the image if it can, and frees the payloads.
+func (r *Replica) stopWriteBack(t *task.Task) {
+	w := &r.writeBack
+	_ = r.WriteBack(t) // The log or the checkpoint still has what fails.
+	w.isSuspended = true
+	w.lock.Lock(t)
+	defer w.lock.Unlock()
+	r.Image.payloads.dropReferences(w.queue)
+	w.queue = nil
+	r.Image.payloads.clear()
+}
+
+// readThroughPayloads passes op to read, unless payloads cover it, and gives it their content.
+func (i *Image) readThroughPayloads(op *store.Op, read func() error) error {
+	blocks, process := getReadBlocks(op), op.Process
+	list := i.payloads.retain(nil, blocks)
+	defer i.payloads.dropReferences(list)
+	if len(list) == 0 || faultpoint.IsActive("scan-ignores-payloads") {
+		return read()
+	}
+	overlay := func() {
+		overlayPayloads(list, blocks.First, op.Data)
+		if process != nil {
+			process()
+		}
+	}
+	if len(list)*block.Size == len(op.Data) {
+		overlay()
+		return nil
+	}
+	op.Process = overlay
+	return read()
+}
