@@ -56,13 +56,13 @@ type Grant struct {
 	stamp  block.Token
 }
 
-func (g *Grant) GetDevice() block.Device                                { return g.device }
-func (g *Grant) IsWritable() bool                                       { return true }
-func (g *Grant) GetContext() context.Context                            { return context.Background() }
-func (g *Grant) GetStamp() block.Token                                  { return g.stamp }
-func (g *Grant) StartQueue(context.Context, int, uint16) (int64, error) { return 0, nil }
-func (g *Grant) RecordQueuesStopped([]uint16)                           {}
-func (g *Grant) RecordGuestSize(int64)                                  {}
+func (g *Grant) GetDevice() block.Device                             { return g.device }
+func (g *Grant) IsWritable() bool                                    { return true }
+func (g *Grant) GetContext() context.Context                         { return context.Background() }
+func (g *Grant) GetStamp() block.Token                               { return g.stamp }
+func (g *Grant) StartQueue(context.Context, int, int) (int64, error) { return 0, nil }
+func (g *Grant) RecordQueuesStopped([]uint16)                        {}
+func (g *Grant) RecordGuestSize(int64)                               {}
 
 func (g *Grant) CheckStamp(stamp block.Token) error {
 	if stamp != g.stamp {

@@ -140,7 +140,7 @@ func (g *grant) CheckStamp(stamp block.Token) error {
 	return g.server.tokens.run(context.Background(), func(*task.Task) error { return g.session.CheckStamp(stamp) })
 }
 
-func (g *grant) StartQueue(ctx context.Context, queueIndex int, position uint16) (int64, error) {
+func (g *grant) StartQueue(ctx context.Context, queueIndex, position int) (int64, error) {
 	savedSize, err := runForResult(ctx, g.server.tokens.pair, func(t *task.Task) (int64, error) {
 		if g.identity.Kind == holder.VM {
 			if err := g.server.tokens.registry.Claim(t, g.identity.Process); err != nil {

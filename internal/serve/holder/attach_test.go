@@ -321,7 +321,7 @@ func TestSecondaryAdmitsOnlyItsClientsDestinationsAndURIs(t *testing.T) {
 }
 
 func TestQueueMustStartAtZeroOrWhereItStopped(t *testing.T) {
-	for position, isAdmitted := range map[uint16]bool{0: true, 7: true, 6: false} {
+	for position, isAdmitted := range map[int]bool{0: true, 7: true, 6: false} {
 		f := newPrimaryFixture(t)
 		session := f.requireWriter(source, BootVhost)
 		require.NoError(t, session.StartQueue(1, 0))
@@ -334,6 +334,19 @@ func TestQueueMustStartAtZeroOrWhereItStopped(t *testing.T) {
 		require.NoError(t, session.StartQueue(0, 0))
 		require.Equal(t, isAdmitted, session.StartQueue(1, position) == nil)
 		require.Equal(t, isAdmitted, session.IsWritable())
+	}
+}
+
+func TestQueuesMustAllContinueOrAllReset(t *testing.T) {
+	for positions, isAdmitted := range map[[2]int]bool{
+		{5, 7}: true, {0, 0}: true, {5, -1}: true, {5, 0}: false, {0, 7}: false,
+	} {
+		f := newPrimaryFixture(t)
+		session := f.requireWriter(source, BootVhost)
+		require.NoError(t, session.StartQueue(0, 0))
+		session.RecordQueuesStopped([]uint16{5, 7})
+		require.NoError(t, session.StartQueue(0, positions[0]))
+		require.Equal(t, isAdmitted, session.StartQueue(1, positions[1]) == nil, "positions %v", positions)
 	}
 }
 

@@ -20,6 +20,9 @@ type Session struct {
 	client   *client
 	grant    *grant
 	access   Access
+	// Since all queues stopped, hasContinuedQueue means that one has started where it stopped, and hasResetQueue that
+	// one has started at 0 instead.
+	hasContinuedQueue, hasResetQueue bool
 }
 
 func (r *Registry) newSession(c *client, g *grant, target Target) *Session {
@@ -84,12 +87,10 @@ func (s *Session) RecordGuestSize(size int64) {
 }
 
 // StartQueue follows Registry.Claim, and precedes the first start of a vhost-user queue since all have stopped.
-// It fences a VM whose position shows that it has been restored without a Load.
-func (s *Session) StartQueue(queueIndex int, position uint16) error {
+// It fences a VM whose position shows that it has been restored without a Load. A negative position is not checked.
+func (s *Session) StartQueue(queueIndex, position int) error {
 	g := s.grant
-	isExpected := position == 0 || g.AcceptsAnyIndex || queueIndex >= maxCheckedQueueCount && g.StopIndexes != nil ||
-		queueIndex < len(g.StopIndexes) && g.StopIndexes[queueIndex] == position
-	if !isExpected && (s.client.Kind == VM || s.client.Process.PID == 0) {
+	if position >= 0 && !s.checkPosition(queueIndex, uint16(position)) && (s.client.Kind == VM || s.client.Process.PID == 0) {
 		s.Fence(ErrNotLoaded)
 		return ErrNotLoaded
 	}
@@ -100,10 +101,28 @@ func (s *Session) StartQueue(queueIndex int, position uint16) error {
 	return nil
 }
 
+// checkPosition accepts a device that resets all of its queues, or continues all. A mixture of both is a restore.
+func (s *Session) checkPosition(queueIndex int, position uint16) bool {
+	g := s.grant
+	switch {
+	case g.AcceptsAnyIndex:
+		return true
+	case queueIndex >= len(g.StopIndexes):
+		return position == 0 || queueIndex >= maxCheckedQueueCount && g.StopIndexes != nil
+	case position == g.StopIndexes[queueIndex]:
+		s.hasContinuedQueue = s.hasContinuedQueue || position != 0
+	case position == 0:
+		s.hasResetQueue = true
+	default:
+		return false
+	}
+	return !s.hasContinuedQueue || !s.hasResetQueue
+}
+
 // RecordQueuesStopped follows the orderly stop of the last vhost-user queue, with the position of each.
 func (s *Session) RecordQueuesStopped(positions []uint16) {
 	g := s.grant
-	g.HasRunningQueue, g.AcceptsAnyIndex = false, false
+	g.HasRunningQueue, g.AcceptsAnyIndex, s.hasContinuedQueue, s.hasResetQueue = false, false, false, false
 	g.StopIndexes = positions[:min(len(positions), maxCheckedQueueCount)]
 	s.registry.storeRecord()
 }

@@ -25,8 +25,8 @@ type Grant interface {
 	GetStamp() block.Token
 	CheckStamp(stamp block.Token) error
 	// StartQueue precedes the start of a queue. After a restore it returns the capacity that the guest knows, and
-	// else 0. position is 0 unless the front end has chosen it, and so may have restored it.
-	StartQueue(ctx context.Context, queueIndex int, position uint16) (savedSize int64, err error)
+	// else 0. position is -1 unless the front end has chosen it, and so may have restored it.
+	StartQueue(ctx context.Context, queueIndex, position int) (savedSize int64, err error)
 	// RecordQueuesStopped follows the orderly stop of the last queue. Until then, the VM must not be saved.
 	RecordQueuesStopped(positions []uint16)
 	// RecordGuestSize follows each read of the capacity.
@@ -80,12 +80,12 @@ func (c *connection) resumeGrant() error {
 
 // claimVolume refuses the queue of a restored VM whose volume has changed since its save.
 func (c *connection) claimVolume(index uint32) error {
-	var position uint16
-	if err := c.callOnQueue(index, func(q *queue) error { position = q.config.BaseIndex; return nil }); err != nil {
+	var position int
+	if err := c.callOnQueue(index, func(q *queue) error { position = int(q.config.BaseIndex); return nil }); err != nil {
 		return err
 	}
 	if c.isReplaying || c.startedQueues[index] {
-		position = 0
+		position = -1
 	}
 	c.startedQueues[index] = true
 	savedSize, err := c.grant.StartQueue(c.ctx, int(index), position)
