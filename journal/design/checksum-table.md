@@ -66,3 +66,14 @@ on the one before and misses the cache. Go has no prefetch instruction, but the 
 | Batches of 16 | 1.31 | 1.15 |
 
 Every other access scans the batch's 16 indexes, one cache line, and applies it only if they overlap.
+
+## Searching the runs
+
+With reads on one volume, the search of a segment's runs took 12% of the node's time, since each probe of a bisection missed the cache. The search now starts where evenly spread runs would have the block,
+and doubles its steps from there, so clustered runs cost at most twice the probes. A batch then loads only the three lines around that place, instead of eight all over the array.
+
+| ns, on 6 million random runs in 4 TB (a throwaway benchmark, alternated on a busy host) | Lookup | Overwrite of 5 blocks | Overwrite of 1 block |
+|---|---|---|---|
+| Bisection | 1,616; 1,332 | 1,939; 1,650 | 771; 1,006; 840 |
+| From the estimate | 1,111; 941 | 1,517; 1,317 | 692; 747; 787 |
+| And the batch loads those lines | | | 290; 318; 412 |

@@ -68,10 +68,9 @@ func (t *Table) prefetchRuns() {
 	for index := range b.count {
 		runs[index] = targets[index].runs
 	}
-	const maxLineCount = 8
 	for index := range b.count {
-		step := max(runsPerLine, len(runs[index])/maxLineCount)
-		for position := len(runs[index]) - 1; position >= 0; position -= step {
+		estimate := int(b.blocks[index]%blocksPerSegment) * len(runs[index]) / blocksPerSegment
+		for position := max(estimate-runsPerLine, 0); position < min(estimate+2*runsPerLine, len(runs[index])); position += runsPerLine {
 			b.loadSum += runs[index][position].end
 		}
 	}

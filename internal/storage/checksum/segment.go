@@ -65,9 +65,17 @@ func (s *segment) setPageState(pageInSegment int, state pageState) {
 	s.pages[pageInSegment] = state
 }
 
-// searchRuns returns the index of the first run that ends after offset.
+// searchRuns returns the index of the first run that ends after offset. It starts where evenly spread runs
+// would have it, and widens its steps from there, since each probe of a plain bisection misses the CPU's cache.
 func searchRuns(runs []run, offset int) int {
 	low, high := 0, len(runs)
+	for probe, step := offset*high/blocksPerSegment, runsPerLine; low <= probe && probe < high; step *= 2 {
+		if int(runs[probe].end) > offset {
+			high, probe = probe, probe-step
+		} else {
+			low, probe = probe+1, probe+step
+		}
+	}
 	for low < high {
 		if middle := (low + high) / 2; int(runs[middle].end) > offset {
 			high = middle
