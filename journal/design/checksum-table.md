@@ -77,3 +77,19 @@ and doubles its steps from there, so clustered runs cost at most twice the probe
 | Bisection | 1,616; 1,332 | 1,939; 1,650 | 771; 1,006; 840 |
 | From the estimate | 1,111; 941 | 1,517; 1,317 | 692; 747; 787 |
 | And the batch loads those lines | | | 290; 318; 412 |
+
+## The budget for 30 TB
+
+A write-back costs 520 KB of I/O however few runs it stores, so the cost of a write follows the memory for each segment. `BenchmarkCost` has 4 TB with a cache of 128 MiB,
+and with one of 17 MiB, which stands for 30 TB with 128 MiB. The counts are deterministic, and include the page reads of one guest read for two writes.
+
+| Warm | Cache for each TB | Table writes for each guest write | Bytes read and written for each guest write |
+|---|---|---|---|
+| `peak` | 32 MiB | 0.0056 | 2,007 |
+| `peak` | 4.3 MiB | 0.0586 | 13,798 |
+| `uniform` | 32 MiB | 0.0037 | 2,986 |
+| `uniform` | 4.3 MiB | 0.0333 | 10,680 |
+
+At 100,000 uniform writes/s, the fixed budget would move 1.07 GB/s beside 0.4 GB/s of guests' writes. The benchmark's row T16 cannot show that, since its 8 GiB of touched blocks fit the runs.
+So the default now keeps 2 KiB of runs for each segment: 440 MiB for 30 TB, on servers that hold 200 VMs. The cache of stored sums stays at 32 MiB, since a miss only adds a read of 4 KiB beside the guest's own.
+Smaller segments would not help, because 68 random runs already touch nearly all of 32 pages.

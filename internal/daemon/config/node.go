@@ -106,6 +106,7 @@ type Node struct {
 	// BufferPoolSize is the memory for requests in flight: at least 4MiB.
 	BufferPoolSize Size `toml:"buffer_pool_size,omitzero"`
 	// ChecksumCacheSize is the memory for stored checksums: at least 1MiB. Lowering it adds disk I/O on a busy pair.
+	// The default is 128MiB up to 4 TB of volumes, and grows with them to at most 1GiB.
 	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
 	// LogSize is the size of each of a new log's two files, from 256KiB to 64GiB.
 	// The default is 256MiB, or 1/32 of a smaller file system.
@@ -140,21 +141,20 @@ type Node struct {
 // NewDefaultNode returns the values of the keys that a file leaves out.
 func NewDefaultNode() *Node {
 	return &Node{
-		DataDirectory:     DefaultDataDirectory,
-		RunDirectory:      DefaultRunDirectory,
-		PeerTimeout:       500 * time.Millisecond,
-		TakeoverTimeout:   3 * time.Second,
-		IOHoldTimeout:     15 * time.Second,
-		DiskTimeout:       5 * time.Second,
-		DegradedWrites:    AllowDegradedWrites,
-		DegradedFlush:     WitnessDegradedFlush,
-		Polling:           BalancedPolling,
-		VerifyPeriod:      24 * time.Hour,
-		BufferPoolSize:    64 * units.MiB,
-		ChecksumCacheSize: 128 * units.MiB,
-		HookTimeout:       time.Minute,
-		HookRetries:       3,
-		TLS:               pki.NewFiles("", "node"),
+		DataDirectory:   DefaultDataDirectory,
+		RunDirectory:    DefaultRunDirectory,
+		PeerTimeout:     500 * time.Millisecond,
+		TakeoverTimeout: 3 * time.Second,
+		IOHoldTimeout:   15 * time.Second,
+		DiskTimeout:     5 * time.Second,
+		DegradedWrites:  AllowDegradedWrites,
+		DegradedFlush:   WitnessDegradedFlush,
+		Polling:         BalancedPolling,
+		VerifyPeriod:    24 * time.Hour,
+		BufferPoolSize:  64 * units.MiB,
+		HookTimeout:     time.Minute,
+		HookRetries:     3,
+		TLS:             pki.NewFiles("", "node"),
 	}
 }
 
@@ -203,7 +203,6 @@ func (n *Node) Validate() error {
 		checkDuration("verify_period", n.VerifyPeriod, time.Second, ""),
 		checkDuration("hook_timeout", n.HookTimeout, 10*time.Millisecond, ""),
 		checkSize("buffer_pool_size", n.BufferPoolSize, 4*units.MiB),
-		checkSize("checksum_cache_size", n.ChecksumCacheSize, units.MiB),
 		checkHook("on_promote", n.OnPromote),
 		checkHook("on_demote", n.OnDemote),
 		checkHook("on_check", n.OnCheck),
@@ -227,6 +226,9 @@ func (n *Node) Validate() error {
 	}
 	if n.Polling != BalancedPolling && n.Polling != LowestLatencyPolling && n.Polling != NoPolling {
 		problems = append(problems, fmt.Errorf(`polling must be "balanced", "lowest-latency" or "off", got %q`, n.Polling))
+	}
+	if n.ChecksumCacheSize != 0 {
+		problems = append(problems, checkSize("checksum_cache_size", n.ChecksumCacheSize, units.MiB))
 	}
 	if n.VerifyRate != 0 {
 		problems = append(problems, checkSize("verify_rate", n.VerifyRate, units.MiB))

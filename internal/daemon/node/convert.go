@@ -13,7 +13,6 @@ import (
 	"twindisk/internal/control/pair"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/convert"
 	"twindisk/internal/storage/replica"
 )
@@ -58,7 +57,7 @@ func (n *node) convertStore(ctx context.Context, allowsUnresolved bool) (format 
 	disk.ControlLoop = loop // An AIO context would make each start wait for its destruction.
 	options := convert.Options{
 		Options: replica.Options{
-			Files: disk, Volatile: runDirectory, Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)),
+			Files: disk, Volatile: runDirectory, Checksums: newChecksumCache(settings),
 			Logger: n.logger, Random: newRandom().Uint64,
 			LogPath: filepath.Join(settings.MetadataDirectory(), pair.LogName), LogSize: chooseLogSize(settings),
 		},

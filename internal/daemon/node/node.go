@@ -34,7 +34,6 @@ import (
 	"twindisk/internal/platform/store"
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/serve/vhostuser"
-	"twindisk/internal/storage/checksum"
 	"twindisk/internal/witness"
 )
 
@@ -236,7 +235,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
 		HasQuorumHook: len(settings.OnQuorum) > 0, HasLocalDegradedFlush: settings.DegradedFlush == config.LocalDegradedFlush,
 		RequiresPeer: settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
-		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: newRandom(), WallClock: time.Now,
+		Checksums: newChecksumCache(settings), Logger: n.logger, Random: newRandom(), WallClock: time.Now,
 	}
 	runDirectory, err := n.openRunDirectory()
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/replica"
 	"twindisk/internal/storage/wal"
 )
@@ -108,4 +109,10 @@ func chooseLogSize(settings *config.Node) int64 {
 	_ = unix.Statfs(settings.MetadataDirectory(), &fileSystem) // Without a size, as on ramfs, there is no limit.
 	limit := cmp.Or(int64(fileSystem.Blocks)*fileSystem.Bsize/32/block.Size*block.Size, replica.DefaultLogSize)
 	return cmp.Or(int64(settings.LogSize), min(max(limit, wal.MinSize), replica.DefaultLogSize))
+}
+
+// newChecksumCache returns a cache of checksum_cache_size, or by default one that grows with the volumes.
+func newChecksumCache(settings *config.Node) *checksum.Cache {
+	size := int64(settings.ChecksumCacheSize)
+	return checksum.NewGrowingCache(cmp.Or(size, checksum.DefaultCacheSize), cmp.Or(size, checksum.MaxDefaultCacheSize))
 }
