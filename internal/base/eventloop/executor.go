@@ -4,6 +4,7 @@
 // to the peer and the control plane have loops of their own. A Group runs them all:
 //
 //	group.go       the workers, and when one is added
+//	ready.go       the order in which loops get their turns
 //	worker.go      poll for events, run a turn, spin or sleep
 //	policy.go      how long a worker without work spins
 //	background.go  the threads of loops that no guest waits for
@@ -18,9 +19,9 @@ type Executor interface {
 	// Post schedules callback, in FIFO order. Any goroutine may call it. A callback
 	// that posts itself yields to the loop's other events and to other loops.
 	Post(callback func())
-	// PostBatched is Post for a callback that takes the output of other executors, at a cost that hardly depends
-	// on its amount. For a few microseconds, executors that receive an event may run first and add theirs.
-	PostBatched(callback func())
+	// PostDeferrable is Post for a callback that gains from a larger batch, or for which no guest waits.
+	// While the workers are busy, the requests that arrive within maxDelay may run first.
+	PostDeferrable(maxDelay time.Duration, callback func())
 	// Defer schedules callback, in FIFO order, for the end of the current batch of
 	// events, which is where output is flushed. Only the loop's callbacks may call it.
 	Defer(callback func())

@@ -48,7 +48,7 @@ func TestBulkTurnWakesNoWorkerUnderLightLoad(t *testing.T) {
 func TestLongQueueDelayAddsOneWorker(t *testing.T) {
 	for delay, expectedCount := range map[time.Duration]int{maxQueueDelay - 1: 1, maxQueueDelay: 2} {
 		g, first := newModelGroup(t, 500*microsecond)
-		g.ready.push(g.NewLoop(), first.now-delay, false)
+		g.NewLoop().scheduleLocked(first.now-delay, requestSlack)
 		for range 3 {
 			g.recordTurnStart(first)
 			g.leaveTurn(first, polling)

@@ -19,11 +19,14 @@ type Loop struct {
 
 	// Guarded by the group's mutex.
 	// worker has run the latest turn.
-	worker      *worker
-	readyTime   time.Duration
-	pending     turnInput
+	worker *worker
+	// The loop has been queued since readyTime, and later input may pass it until dueTime.
+	readyTime, dueTime time.Duration
+	pending            turnInput
+	// slack is the least of the pending input.
+	slack       time.Duration
 	isScheduled bool // The loop is queued or running.
-	isBatching  bool // Only PostBatched has queued the loop.
+	isQueued    bool
 	isClosed    bool
 	// pending starts with these arrays, which saves cache misses.
 	firstWatchers  [2]*Watcher
@@ -51,7 +54,7 @@ type turnState struct {
 
 // NewLoop starts a loop.
 func (g *Group) NewLoop() *Loop {
-	l := &Loop{group: g}
+	l := &Loop{group: g, slack: maxSlack}
 	l.pending = turnInput{l.firstWatchers[:0], l.firstCallbacks[:0]}
 	return l
 }
@@ -72,16 +75,17 @@ func (l *Loop) Close() {
 }
 
 // Post implements Executor.
-func (l *Loop) Post(callback func()) { l.post(callback, false) }
+func (l *Loop) Post(callback func()) { l.post(callback, continuationSlack) }
 
-// PostBatched implements Executor.
-func (l *Loop) PostBatched(callback func()) { l.post(callback, true) }
+// PostDeferrable implements Executor.
+func (l *Loop) PostDeferrable(maxDelay time.Duration, callback func()) {
+	l.post(callback, requestSlack+maxDelay)
+}
 
-func (l *Loop) post(callback func(), isBatched bool) {
+func (l *Loop) post(callback func(), slack time.Duration) {
 	g, now := l.group, readMonotonic()
 	g.mutex.Lock()
-	isReady := l.postLocked(callback, now)
-	l.isBatching = isReady && isBatched
+	isReady := l.postLocked(callback, now, slack)
 	mustInterrupt := isReady && g.claimInterrupt()
 	g.mutex.Unlock()
 	if mustInterrupt {
@@ -90,23 +94,38 @@ func (l *Loop) post(callback func(), isBatched bool) {
 }
 
 // postLocked reports whether the loop has become ready.
-func (l *Loop) postLocked(callback func(), now time.Duration) bool {
+func (l *Loop) postLocked(callback func(), now, slack time.Duration) bool {
 	if l.isClosed {
 		return false
 	}
 	l.pending.callbacks = append(l.pending.callbacks, callback)
-	return l.scheduleLocked(now)
+	return l.scheduleLocked(now, slack)
 }
 
 // scheduleLocked reports whether the loop has become ready.
-func (l *Loop) scheduleLocked(now time.Duration) bool {
-	l.isBatching = false
-	if l.isScheduled {
-		return false
+func (l *Loop) scheduleLocked(now, slack time.Duration) bool {
+	g := l.group
+	l.slack = min(l.slack, slack)
+	if !l.isScheduled {
+		l.isScheduled = true
+		g.ready.push(l, now, slack+l.getBulkSlack())
+		return true
 	}
-	l.isScheduled = true
-	l.group.ready.push(l, now, l.group.policy.isStreaming())
-	return true
+	if l.isQueued {
+		g.ready.advance(l, now+slack+l.getBulkSlack())
+	}
+	return false
+}
+
+// getBulkSlack lets small turns pass a loop whose latest turn was a bulk turn. The loop must not be running.
+func (l *Loop) getBulkSlack() time.Duration {
+	switch {
+	case !l.isBulk():
+		return 0
+	case l.group.policy.isStreaming():
+		return requestSlack + maxQueueDelay
+	}
+	return requestSlack / 2
 }
 
 // isBulk describes the running or latest turn.
@@ -173,7 +192,7 @@ func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
-	l.announcedBytes, l.expectsInput = 0, false
+	l.announcedBytes, l.expectsInput, l.slack = 0, false, maxSlack
 	l.turnTime, l.current = max(l.turnTime, now), turn
 	turn.watchers, turn.callbacks = append(turn.watchers, l.pending.watchers...), append(turn.callbacks, l.pending.callbacks...)
 	l.pending = turnInput{clearSlice(l.pending.watchers), clearSlice(l.pending.callbacks)}
@@ -205,7 +224,7 @@ func (l *Loop) hasInputLocked() bool { return len(l.pending.watchers)+len(l.pend
 func (l *Loop) endTurnLocked(now time.Duration) {
 	l.isScheduled = false
 	if l.hasInputLocked() {
-		l.scheduleLocked(now)
+		l.scheduleLocked(now, max(l.slack, requestSlack))
 	}
 }
 

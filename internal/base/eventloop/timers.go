@@ -63,7 +63,7 @@ func (h timerHeap) getEarliest() time.Duration {
 func (h *timerHeap) postExpired(now time.Duration) {
 	for h.getEarliest() <= now {
 		expired := heap.Pop(h).(*timer)
-		expired.loop.postLocked(expired.callback, now)
+		expired.loop.postLocked(expired.callback, now, requestSlack)
 	}
 }
 

@@ -23,12 +23,14 @@ func (k watcherKey) makeEvent(events uint32) *unix.EpollEvent {
 
 // Watcher is the registration of one file descriptor. Only its loop may use it.
 type Watcher struct {
-	loop      *Loop
-	key       watcherKey
-	onReady   func()
-	isClosed  bool
-	isPending bool // Guarded by the group's mutex.
-	isHungUp  atomic.Bool
+	loop     *Loop
+	key      watcherKey
+	onReady  func()
+	isClosed bool
+	isHungUp atomic.Bool
+	// The group's mutex guards these.
+	isPending bool
+	slack     time.Duration
 }
 
 // Watch calls onReady, edge-triggered, when fd receives input, is closed by its
@@ -48,6 +50,13 @@ func (l *Loop) Watch(fd int, onReady func()) (*Watcher, error) {
 		g.watchers[fd] = watcher
 	}
 	return watcher, nil
+}
+
+// MarkRequestSource says that the events are new requests, which the steps of started ones may pass.
+func (w *Watcher) MarkRequestSource() {
+	w.loop.group.mutex.Lock()
+	defer w.loop.group.mutex.Unlock()
+	w.slack = requestSlack
 }
 
 // WatchOutput selects whether onReady is also called when fd becomes writable.
@@ -103,10 +112,7 @@ func (g *Group) dispatchLocked(events []unix.EpollEvent, now time.Duration) {
 		if loop := watcher.loop; !watcher.isPending {
 			watcher.isPending = true
 			loop.pending.watchers = append(loop.pending.watchers, watcher)
-			isReady := loop.scheduleLocked(now)
-			if isReady {
-				g.ready.passBatchingLoop(now)
-			}
+			loop.scheduleLocked(now, watcher.slack)
 		}
 	}
 }

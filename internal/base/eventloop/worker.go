@@ -47,8 +47,6 @@ type worker struct {
 
 func (w *worker) isInTurn() bool { return w.state == inSmallTurn || w.state == inBulkTurn }
 
-func (w *worker) isAvailableSoon() bool { return w.state == polling || w.state == inSmallTurn }
-
 // wake follows the group's addWorker. It does nothing if w is nil.
 func (w *worker) wake() {
 	if w != nil {
@@ -91,7 +89,7 @@ func (w *worker) runStep() {
 	spinDeadline := g.policy.getSpinDeadline(slices.Index(g.workers, w))
 	switch {
 	case !g.ready.isEmpty():
-		w.spinUntil(w.now - g.ready.getDelay(w.now) + handOverDelay)
+		w.spinUntil(g.ready.loops[0].readyTime + handOverDelay)
 	case w.now < spinDeadline && !g.isClosed:
 		w.spinUntil(spinDeadline)
 	case g.isClosed || g.canRetire(w):

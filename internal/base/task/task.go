@@ -16,6 +16,9 @@ import (
 // maxIdleTaskCount bounds the coroutines that a scheduler keeps for reuse, with their grown stacks. A scan starts nine at once.
 const maxIdleTaskCount = 12
 
+// maxYieldDelay bounds the time for which guests' requests may pass a task that has yielded.
+const maxYieldDelay = 500 * time.Microsecond
+
 // Scheduler starts tasks on one executor. Only that executor may use it.
 type Scheduler struct {
 	eventloop.Executor
@@ -137,8 +140,10 @@ func (t *Task) resume() {
 	}
 }
 
-// Yield lets the loop handle its other events.
-func (t *Task) Yield() { t.Await(t.scheduler.Post) }
+// Yield lets the loop handle its other events, and a busy node its other loops.
+func (t *Task) Yield() {
+	t.Await(func(resume func()) { t.scheduler.PostDeferrable(maxYieldDelay, resume) })
+}
 
 // Sleep waits for delay.
 func (t *Task) Sleep(delay time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"twindisk/internal/base/cpu"
 	"twindisk/internal/base/eventloop"
@@ -18,6 +19,9 @@ const LaneCount = 8
 
 // A payload follows its header only if it is smaller than minLanePayload, and if less than maxInlineBacklog waits to be sent.
 const minLanePayload, maxInlineBacklog = 64 << 10, 64 << 10
+
+// sendDelay lets a busy node add the frames of further requests to a send.
+const sendDelay = 20 * time.Microsecond
 
 var errWrongDirection = errors.New("the primary has received a request, or the secondary a reply")
 
@@ -167,8 +171,10 @@ func (l *Link) queueFrames(frames []outgoingFrame) {
 	wasScheduled := l.isSendScheduled
 	l.isSendScheduled = true
 	l.mutex.Unlock()
-	if !wasScheduled {
-		l.executor.PostBatched(l.onSend)
+	if wokenLanes != 0 {
+		l.executor.Post(l.onSend) // The peer reads no payload before its header.
+	} else if !wasScheduled {
+		l.executor.PostDeferrable(sendDelay, l.onSend)
 	}
 	wokenLanes.post(l)
 }

@@ -68,6 +68,13 @@ func Open(loop *eventloop.Loop, fd int, onReady func()) *Conn {
 	return c
 }
 
+// MarkRequestSource is that of eventloop.Watcher.
+func (c *Conn) MarkRequestSource() {
+	if c.watcher != nil {
+		c.watcher.MarkRequestSource()
+	}
+}
+
 func (c *Conn) notify() {
 	if c.fd >= 0 {
 		c.onReady()

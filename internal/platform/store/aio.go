@@ -163,11 +163,13 @@ func (c *aioContext) reapEvents() {
 
 func newAIOQueue(context *aioContext, loop *eventloop.Loop) *aioQueue {
 	q := &aioQueue{context: context, loop: loop}
-	q.onSubmit = q.submitWaiting
+	submit := q.submitWaiting
+	// Deferring twice lets the turn pass its frames to the link first. io_submit takes longer than a send.
+	q.onSubmit = func() { loop.Defer(submit) }
 	return q
 }
 
-// enqueue submits r in the loop's next turn. It ends in onAIODone, with EAGAIN if it would have blocked.
+// enqueue submits r at the end of the loop's turn. It ends in onAIODone, with EAGAIN if it would have blocked.
 func (q *aioQueue) enqueue(r *request) {
 	r.queue = q
 	r.file.share.waiting.push(r)
@@ -175,12 +177,10 @@ func (q *aioQueue) enqueue(r *request) {
 	q.scheduleSubmit()
 }
 
-// scheduleSubmit lets the link's loop run first. io_submit takes longer than a send, and the primary's
-// own write waits for the Received that this turn has queued.
 func (q *aioQueue) scheduleSubmit() {
 	if !q.isSubmitScheduled && q.backlog.Len() > 0 {
 		q.isSubmitScheduled = true
-		q.loop.Post(q.onSubmit)
+		q.loop.Defer(q.onSubmit)
 	}
 }
 

@@ -50,7 +50,7 @@ func newClient(options *Options, executor eventloop.Executor) *client {
 		options: options, executor: executor,
 		sent: map[uint64]*operation{}, calls: map[uint64]func([]byte, error){},
 	}
-	c.inbox = newMailbox(c.executor.PostBatched, func(operations []*operation) {
+	c.inbox = newBatchingMailbox(c.executor, func(operations []*operation) {
 		c.unsent.PushAll(operations)
 		c.sendOperations()
 	})

@@ -2,10 +2,12 @@ package forward
 
 import (
 	"slices"
+	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/cpu"
+	"twindisk/internal/base/eventloop"
 )
 
 // deviceStage is an operation's progress on its device.
@@ -128,6 +130,12 @@ func newMailbox(post func(callback func()), onReceive func(operations []*operati
 	m := &mailbox{post: post, onReceive: onReceive}
 	m.onPosted = m.deliverPending
 	return m
+}
+
+// newBatchingMailbox lets a busy node add further requests to a delivery.
+func newBatchingMailbox(executor eventloop.Executor, onReceive func(operations []*operation)) *mailbox {
+	const batchDelay = 20 * time.Microsecond
+	return newMailbox(func(callback func()) { executor.PostDeferrable(batchDelay, callback) }, onReceive)
 }
 
 func (m *mailbox) send(op *operation) {

@@ -47,7 +47,7 @@ type server struct {
 func newServer(options *Options, executor eventloop.Executor) *server {
 	s := &server{options: options, executor: executor, volumes: map[uint64]*mailbox{}}
 	s.account = options.Pool.NewUnlimitedAccount(s.executor)
-	s.inbox = newMailbox(s.executor.PostBatched, func(operations []*operation) {
+	s.inbox = newBatchingMailbox(s.executor, func(operations []*operation) {
 		s.results.PushAll(operations)
 		s.sendResults()
 	})

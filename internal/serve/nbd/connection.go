@@ -111,6 +111,7 @@ func newConnection(session session, account *account, isSuspended *atomic.Bool) 
 func (c *connection) start(fd int) {
 	c.account.connections[c] = struct{}{}
 	c.fd, c.socket = fd, socket.Open(c.loop, fd, c.handleSocketEvent)
+	c.socket.MarkRequestSource()
 	backend := cmp.Or(c.export.ClientDevice, c.export.Device)
 	c.device = c.export.Barrier.NewConnection(backend, drain.Client{FD: fd, IsGranted: c.export.IsWritable, IsClosed: c.isClosedByClient})
 	c.updateWorkingSet()

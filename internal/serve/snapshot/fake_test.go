@@ -69,11 +69,11 @@ func (e *fakeExecutor) Post(callback func()) {
 	e.lastPostTime = max(e.lastPostTime, e.now+e.drawDelay(20*time.Millisecond))
 	e.schedule(e.lastPostTime-e.now, callback)
 }
-func (e *fakeExecutor) PostBatched(callback func())                { e.Post(callback) }
-func (e *fakeExecutor) ExpectInput()                               {}
-func (e *fakeExecutor) AnnounceWork(int)                           {}
-func (e *fakeExecutor) Defer(callback func())                      { e.schedule(0, callback) }
-func (e *fakeExecutor) After(delay time.Duration, callback func()) { e.schedule(delay, callback) }
+func (e *fakeExecutor) PostDeferrable(_ time.Duration, callback func()) { e.Post(callback) }
+func (e *fakeExecutor) ExpectInput()                                    {}
+func (e *fakeExecutor) AnnounceWork(int)                                {}
+func (e *fakeExecutor) Defer(callback func())                           { e.schedule(0, callback) }
+func (e *fakeExecutor) After(delay time.Duration, callback func())      { e.schedule(delay, callback) }
 func (e *fakeExecutor) Offload(work, done func()) {
 	e.schedule(time.Millisecond, func() { work(); done() })
 }

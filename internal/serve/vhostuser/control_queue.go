@@ -102,6 +102,7 @@ func (c *connection) setVringKick(m *message) error {
 		if q.kickWatcher, err = q.device.loop.Watch(q.kickFD, q.processCallback); err != nil {
 			return err
 		}
+		q.kickWatcher.MarkRequestSource()
 		if q.ring != nil {
 			q.process()
 			return nil

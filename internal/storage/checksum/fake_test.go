@@ -47,13 +47,13 @@ func newFakeHost(seed uint64) *fakeHost {
 
 func (h *fakeHost) getFiles() [2]store.File { return [2]store.File{h.files[0], h.files[1]} }
 
-func (h *fakeHost) Post(callback func())                   { h.posted = append(h.posted, callback) }
-func (h *fakeHost) PostBatched(callback func())            { h.Post(callback) }
-func (h *fakeHost) ExpectInput()                           {}
-func (h *fakeHost) AnnounceWork(int)                       {}
-func (h *fakeHost) Defer(callback func())                  { h.Post(callback) }
-func (h *fakeHost) After(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) }
-func (h *fakeHost) Now() time.Duration                     { return h.now }
+func (h *fakeHost) Post(callback func())                            { h.posted = append(h.posted, callback) }
+func (h *fakeHost) PostDeferrable(_ time.Duration, callback func()) { h.Post(callback) }
+func (h *fakeHost) ExpectInput()                                    {}
+func (h *fakeHost) AnnounceWork(int)                                {}
+func (h *fakeHost) Defer(callback func())                           { h.Post(callback) }
+func (h *fakeHost) After(_ time.Duration, callback func())          { h.timers = append(h.timers, callback) }
+func (h *fakeHost) Now() time.Duration                              { return h.now }
 
 // runTask returns when body first waits.
 func (h *fakeHost) runTask(body func(t *task.Task)) { h.scheduler.Go(body) }

@@ -15,6 +15,8 @@ import (
 const (
 	// lazyDelay bounds the time for which a batch of lazy entries stays open. With its write, that is under 10 ms.
 	lazyDelay = 8 * time.Millisecond
+	// batchDelay lets a busy node add further requests to a batch. It exceeds that of the link, whose path is longer.
+	batchDelay = 40 * time.Microsecond
 	// maxFreeBatchCount bounds the memory that stays allocated after a burst.
 	maxFreeBatchCount = 4 * maxInFlightCount
 )
@@ -114,7 +116,7 @@ func (q *queue) wakePipelineAndUnlock() {
 	q.isPipelineAsleep, q.isTimerPending = q.isPipelineAsleep && !mustWake, q.isTimerPending || mustStartTimer
 	q.mutex.Unlock()
 	if mustWake {
-		q.pipeline.executor.PostBatched(q.pipeline.onWake)
+		q.pipeline.executor.PostDeferrable(batchDelay, q.pipeline.onWake)
 	}
 	if mustStartTimer && !faultpoint.IsActive("log-lazy-entry-waits") {
 		q.pipeline.executor.After(lazyDelay, q.pipeline.onTimer)

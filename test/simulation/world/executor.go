@@ -31,8 +31,8 @@ func (e *Executor) Post(callback func()) {
 	}
 }
 
-// PostBatched implements eventloop.Executor. The world already runs executors in any order.
-func (e *Executor) PostBatched(callback func()) { e.Post(callback) }
+// PostDeferrable implements eventloop.Executor. The world already runs executors in any order.
+func (e *Executor) PostDeferrable(_ time.Duration, callback func()) { e.Post(callback) }
 
 // ExpectInput implements eventloop.Executor.
 func (e *Executor) ExpectInput() { e.assertCurrent("Executor.ExpectInput") }

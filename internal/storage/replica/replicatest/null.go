@@ -32,8 +32,8 @@ func NewExecutor() *Executor { return &Executor{} }
 // Post implements eventloop.Executor.
 func (e *Executor) Post(callback func()) { e.callbacks.Push(callback) }
 
-// PostBatched implements eventloop.Executor.
-func (e *Executor) PostBatched(callback func()) { e.callbacks.Push(callback) }
+// PostDeferrable implements eventloop.Executor.
+func (e *Executor) PostDeferrable(_ time.Duration, callback func()) { e.callbacks.Push(callback) }
 
 // Defer implements eventloop.Executor.
 func (e *Executor) Defer(callback func()) { e.callbacks.Push(callback) }
