@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// CongestionThreshold is the amount of output that is sent without waiting for
-	// the end of the turn. Only a full kernel buffer keeps that much queued.
-	CongestionThreshold = 64 << 10
+	// sendThreshold is the amount of output that is sent without waiting for the end of the
+	// turn. Three TLS records fit in one TCP packet of 64 KiB, and four just exceed it.
+	sendThreshold = 48 << 10
+	// congestionThreshold stays queued only if the kernel's buffer is full.
+	congestionThreshold = 64 << 10
 	// bulkReadAhead limits the read-ahead after a Read of a whole segment or more,
 	// because the next payload is probably large too and would be copied twice.
 	bulkReadAhead = 4 << 10
@@ -134,7 +136,7 @@ func (c *Conn) Write(data []byte) {
 	case c.writeErr != nil:
 	case c.blocked:
 		c.output.write(data)
-	case c.output.length+len(data) >= CongestionThreshold:
+	case c.output.length+len(data) >= sendThreshold:
 		c.send(data)
 	default:
 		c.output.write(data)
@@ -162,7 +164,7 @@ func (c *Conn) GetTCPInfo() (*unix.TCPInfo, error) {
 }
 
 // IsCongested reports that the caller should wait for onReady before writing more.
-func (c *Conn) IsCongested() bool { return c.output.length >= CongestionThreshold }
+func (c *Conn) IsCongested() bool { return c.output.length >= congestionThreshold }
 
 // Close sends what it can without blocking and closes the socket. onReady is not
 // called again. Further calls have no effect.
