@@ -1,0 +1,83 @@
+# The order of turns
+
+## Problem
+
+`peak` had 0.77 times QEMU's write p99, and the goal is half. [Earlier work](scheduler.md) took the writes of 256 KiB for its cause.
+
+## Method
+
+Both nodes and the guests wrote a time stamp for each stage and each turn to a mapped file. Variants alternated within one run, every 30 to 150 ms. The commit *Add the scheduler's trial variants and their tracing* has the patches.
+The machines are otherwise idle 32-vCPU AMD EPYC (Zen 3) VMs with Linux 7.3, a fresh one for each series, with images on tmpfs. They differed by a quarter, so compare only within a table row.
+Latencies are in µs. A *slot p99* is a trimmed geometric mean of the slots' p99s, or in the first two series their median. Each figure is one run, and differences below 5% mean little. All of this preceded the payload path, unless it says otherwise.
+
+## Where the time goes
+
+**Half of the writes above the p99 are smaller than 64 KiB,** and only an eighth are of 256 KiB. Means, with two workers on each node and a p99 of 571:
+
+| Stage | Small writes | Small, around the p99 | 256 KiB | Floor of 4 KiB; of 256 KiB |
+|---|---|---|---|---|
+| Until the volume's turn has the request, or its second half | 27 | 153 | 54 | 3; 25 |
+| Copy and checksum | 5 | 8 | 22 | 2; 22 |
+| Range lock and flush barrier | 1 | 26 | 1 | 0 |
+| Until the secondary's volume has the header | 57 | 143 | 76 | 12; 12 |
+| Payload, log and image there | 18 | 35 | 167 | 6; 130 |
+| Until the primary's volume has the reply | 55 | 187 | 92 | 8; 8 |
+| Until the guest has it | 9 | 15 | 14 | 2; 2 |
+
+The floors are sums of `bench/floors` from another, busy machine, with a CPU for each half of a large write. There 128 KiB take 19 to copy, 3 to checksum, 54 with AES-128-GCM, 64 with AES-256-GCM and 82 with ChaCha20-Poly1305.
+TLS already uses the fastest of these, in its largest records.
+
+So the tail is a queue for the primary's workers, which are 65 to 80% busy. A write has four turns in series there, and waited in the same first-in, first-out queue before each. Locks and flushes hardly matter.
+The primary's turns take 55 to 80 for each write, and the secondary's 41 to 53. No function has over 7% of them.
+
+## Decision
+
+Each input of a loop has a *slack*, and the loop that is due first runs first. Steps of started requests have none, new requests 100 µs, and a task that yields 600 µs. That replaced two special cases, for batches and for bulk turns.
+A loop no longer waits for its previous worker while that is in another turn. A disk request is submitted at the end of its turn, and not in a further one.
+
+| p50, slot p99 | First in, first out | With slack |
+|---|---|---|
+| `peak` | 179, 508 | 165, 473 |
+| `peak-4k` | 82, 211 | 81, 198 |
+| `peak` over NBD | 190, 523 | 178, 504 |
+| `peak` at 2,000 writes/s | 253, 522 | 247, 478 |
+| `peak` at 10,000 writes/s on private disks | 377, 812 | 355, 784 |
+| `peak-4k` at 100,000 writes/s on 200 volumes | 364, 644 | 338, 633 |
+| Quiet guests' p99 in `neighbor`; in `burst` | 494; 506 | 445; 470 |
+| `saturate`, in writes/s | 417,000 | 410,000 |
+| `peak-4k` with a first payload path, on a slow host; the same if its write-back does not yield | 184, 930 | 170, 453; 200, 605 |
+
+| Each step by itself, `peak` | p50 | Slot p99 |
+|---|---|---|
+| Before | 205 | 558 |
+| No wait for a busy worker | 197 | 565 |
+| And the link's input first | 190 | 565 |
+| And posts first | 179 | 549 |
+| And the link's output at once | 179 | 547 |
+| And lanes ahead of new requests | 183 | 533 |
+
+The wrong guess was that the order would shorten the tail as much as the median. A busy period is as long in any order.
+Submitting in the same turn took the slot p99 on private disks from 2,287 to 2,053, on a slow host. Sending three TLS records at a time, so that each send is one packet, took that of `peak` from 474 to 451, and from 504 to 500 over NBD.
+
+## What lost
+
+| Variant, `peak` | p50, slot p99 without | With | Why not |
+|---|---|---|---|
+| Three spinning workers on the primary and two on the secondary | 165, 473 on 3.8 cores; 149, 437 | 127, 422 on 5.1; 118, 376 | More cores than 0.4.0, which takes 4.1, and than QEMU |
+| Three on each, and chunks of 64 KiB | 165, 473 | 129, 384 on 6.0 | The same. Four on each gained 5% more |
+| Two spinning workers on each node, and never a third | 190, 537 | 181, 776 | |
+| With two: volumes on one worker, connections on the other | 181, 776 | 153, 601 | No better than an order, and nothing with three workers |
+| With two: each volume has a fixed worker | 181, 776 | 170, 657 | The same |
+| With two: lanes yield after 32 KiB | 181, 776 | 155, 781 | A large write takes 574 instead of 442 |
+| Lanes from 16 KiB | 157, 474 | 155, 469 | No gain |
+| The secondary spins for 1 ms | 165, 473 | 157, 474 | No gain in the tail |
+| Reno in place of BBR | 199, 619 | 204, 523 | Not repeated: the whole p99 rose, and `peak-4k` lost |
+| No prefetching of a volume's state, in four series | 194, 539; 349, 1,064; 178, 504; 247, 478 | 196, 565; 352, 1,100; 183, 517; 247, 524 | It still gains about 3%, though nothing in `peak-4k` on a calm host |
+| `PREFETCHW` in place of loads | 157, 474; 349, 1,064 | 162, 492; 315, 971 | Not repeatable |
+| Touching a payload's pages before the copy | 20.8 for 128 KiB | 20.1 | The copy is bound by one core's bandwidth |
+
+## The group's mutex
+
+`BenchmarkTurn` shows 0.5 µs of scheduling for each turn with one worker, 2.3 to 3 with three, and 4 to 7 with five. The mutex is then saturated, at about 500,000 turns a second.
+Padding the group's fields and `PAUSE` in the spin changed nothing: each hold misses on the lines of loops that another CPU has run. Polling before the mutex is taken again lost a wake-up, when a detached worker took the sleeper's event.
+Not built: a mutex for each loop, so that the group's covers only the queue. That is the next step for 100,000 writes/s, where the mutex is 18% of the primary. At 20,000 it is about 5%.
