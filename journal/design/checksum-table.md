@@ -54,6 +54,7 @@ guest read of a cold block, which no 128 MiB cache avoids on `uniform`. The effe
 - **`FillUnknown` on a stored page** is deferred, and must be cancelled if the page loses entries meanwhile. The
   first version cancelled it whenever the page was newer than the summary. The model test showed that this also
   happens after a clean restart, if a write-back overlaps the last flush. Pages now record their origin generation.
+  At first a page that had been uniform got a new origin too, so two write-backs after the last summary cancelled it again. Now only a loss sets the origin.
 
 ## Batched insertions
 

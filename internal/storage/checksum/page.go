@@ -91,8 +91,11 @@ func (p page) fillSums(first, end int, sum Sum) {
 
 func (p page) getGeneration() uint64 { return binary.LittleEndian.Uint64(p[generationOffset:]) }
 
-// initializeSums discards the page's history, and records generation as its origin.
+// initializeSums gives every entry sum. Only for Lost, which no update produces, it records generation as the page's origin.
 func (p page) initializeSums(sum Sum, generation uint64) {
+	if sum != Lost {
+		generation = 0
+	}
 	binary.LittleEndian.PutUint64(p[originOffset:], generation)
 	p.fillSums(0, sumsPerPage, sum)
 }

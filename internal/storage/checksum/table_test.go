@@ -77,6 +77,21 @@ func TestHasUnknownIsFalseAfterWriteBack(t *testing.T) {
 	require.True(t, table.HasUnknown(regionBlocks, 1))
 }
 
+// The page becomes uniform and is stored again, both after the summary that the next start uses.
+func TestPageThatWasUniformCancelsNoFillUnknown(t *testing.T) {
+	host := newFakeHost(1)
+	summary := writeStoredPages(t, host)
+	table := openTable(t, host, NewCache(0), summary)
+	table.Fill(0, sumsPerPage, Unknown)
+	host.runUntilIdle()
+	table.Set(0, []Sum{1})
+	host.runUntilIdle()
+	table = openTable(t, host, NewCache(0), summary)
+	table.FillUnknown(1, 1)
+	host.runUntilIdle()
+	require.Equal(t, Zero, lookUpSum(host, table, 1))
+}
+
 func TestLookupAtEachStepOfWriteBack(t *testing.T) {
 	for stepCount, isIdle := 0, false; !isIdle; stepCount++ {
 		host := newFakeHost(1)
