@@ -31,3 +31,13 @@ A save sends the flush and the `NBD_CMD_DISC` of any exit, NBD has no state that
 **Expected failure.** `L51-restored-nbd-vm.py` restores a Linux guest on NBD, which overwrites a later VM's block. On vhost-user it does not.
 
 **Closed in 0.5.0,** by [tokens](../design/tokens.md). A save carries each volume's save ID, on both protocols, and the first later write clears it in the log. A save without IDs is refused until `volume allow-restore`. Tests: `TestSaveIsStaleHoweverManyVMsHaveStoppedSince` in `test/simulation/attachments`; `TestSavedVMOnNBDIsRestoredOnlyOverItsOwnContent` and `TestHiddenVMIsRestoredOnlyWithSaveIDsOrPermission` in `test/attach`. Two cases became assumptions of the manual: a saved VM behind a proxy, and one that has neither the object nor a command line that the node sees.
+
+**Review of those two,** by a model that did not write the change, with QEMU 7.2.
+
+| Case | Verdict |
+|---|---|
+| Behind a proxy | Class 3. A boot and a stale restore present the same URI and send the same messages. A `Load` arrives from a process that has no volume, as from any VM on other storage |
+| Hidden, without the object | Refuted as stated: only the first queue was judged, and a guest that had used only its second overwrote a later block. With every queue at index 0 modulo 65,536, it is class 3 |
+
+Twelve variants of L151, L242, S174 and S175 passed. Three more admitted a stale save, and are fixed: a visible QEMU with a URI, `loadvm` without the object, and `allow-restore` for only one of two volumes.
+The first fix for `loadvm` judged each queue alone, and passed one that continued beside one at 0.
