@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/daemon/config"
 )
 
 // Link relays TCP connections. While it is cut, it delivers nothing and closes nothing, like a pulled cable.
@@ -21,6 +23,11 @@ func (l *Link) Cut() (restore func()) {
 func (l *Link) waitUntilConnected() {
 	l.gate.RLock()
 	defer l.gate.RUnlock()
+}
+
+// Carry returns an option of Start that leads the nodes' connections to each other through l.
+func (l *Link) Carry(t *testing.T) func(*config.Node) {
+	return func(settings *config.Node) { settings.PeerAddress = l.listen(t, settings.PeerAddress) }
 }
 
 // listen returns the address that stands for target.

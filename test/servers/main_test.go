@@ -16,7 +16,8 @@ const nodeA, nodeB = pairtest.A, pairtest.B
 
 // bench/migration.sh sets these.
 var (
-	isLong         = flag.Bool("long", false, "inject every fault at every step of a migration, and migrate beside the load peak")
+	isLong         = flag.Bool("long", false, "inject every fault at every step of a migration")
+	loadFlags      = flag.String("load", "--volumes 2 --rate 200 --touched 8MiB", "the `flags` of twindisk-guest beside the migrations")
 	migrationCount = flag.Int("migrations", 2, "the `number` of migrations of each guest, which must be even")
 	idleVMCount    = flag.Int("vms", 0, "the `number` of further Linux guests on the servers that are rebooted")
 )

@@ -37,6 +37,7 @@ type migration struct {
 	t                   *testing.T
 	source, destination block.NodeID
 	command             *pairtest.Command
+	link                servers.Link
 	// frozen is a server whose processes the release of a step must not continue.
 	frozen *servers.Server
 }
@@ -44,7 +45,8 @@ type migration struct {
 var migratedNames = []string{vhostVM.Name, nbdVM.Name}
 
 func startMigrationFixture(t *testing.T, source block.NodeID, configure ...func(*config.Node)) *migration {
-	m := &migration{Pair: servers.Start(t, servers.QEMU, 2, configure...), t: t, source: source, destination: source.Peer()}
+	m := &migration{t: t, source: source, destination: source.Peer()}
+	m.Pair = servers.Start(t, servers.QEMU, 2, append(configure, m.link.Carry(t))...)
 	m.StartVMs(withScript(vhostVM, counterScript), withScript(nbdVM, counterScript))
 	m.waitForWrites(nodeA)
 	if source == nodeB {
@@ -176,7 +178,7 @@ var nodeFaults = map[string]migrationFault{
 func listMigrationFaults() map[string]func(m *migration) (end func()) {
 	faults := map[string]func(m *migration) (end func()){
 		"cut-link": func(m *migration) func() {
-			restore := m.Link.Cut()
+			restore := m.link.Cut()
 			m.t.Cleanup(restore)
 			return func() {
 				m.WaitUntil("one node serves alone", func() bool {

@@ -16,23 +16,22 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
 	"twindisk/test/pairtest"
 	"twindisk/test/servers"
 )
 
 func TestGuestsMigrateBackAndForthBesideLoad(t *testing.T) {
 	runForEachHook(t, func(t *testing.T, hook servers.Hook) {
-		loadVolumeCount, loadFlags := 2, []string{"--rate", "200", "--touched", "8MiB"}
-		if *isLong {
-			loadVolumeCount, loadFlags = 40, []string{"--touched", "1GiB", "--threads", "2"}
-		}
-		p := servers.Start(t, hook, loadVolumeCount+2)
+		const loadVolumeCount = 40
+		p := servers.Start(t, hook, loadVolumeCount+2, func(settings *config.Node) { settings.LogSize = 0 })
 		vms := []servers.VM{withScript(vhostVM, checkedFilesScript), withScript(nbdVM, checkedFilesScript)}
 		for index := range vms {
 			vms[index].Volume = fmt.Sprintf("vm%02d", loadVolumeCount+index)
 		}
 		p.StartVMs(vms...)
-		load := p.StartGuests(nodeA, loadVolumeCount, loadFlags...)
+		load := p.StartGuests(nodeA, loadVolumeCount, strings.Fields(*loadFlags)...)
+		load.WaitForSeconds(2)
 		for index := range *migrationCount {
 			source := block.NodeID(index % 2)
 			for _, vm := range vms {

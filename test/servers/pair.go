@@ -31,9 +31,7 @@ const (
 type Pair struct {
 	*pairtest.Pair
 	Servers [2]*Server
-	// Link carries the nodes' connections to each other.
-	Link *Link
-	Hook Hook
+	Hook    Hook
 	// DefinitionDirectory has the VMs of both servers.
 	DefinitionDirectory string
 	t                   *testing.T
@@ -44,10 +42,8 @@ func Start(t *testing.T, hook Hook, volumeCount int, configure ...func(*config.N
 	if os.Geteuid() != 0 {
 		t.Skip("only root can create the namespaces of a server")
 	}
-	p := &Pair{Hook: hook, Link: &Link{}, t: t}
-	p.Pair = pairtest.Start(t, volumeCount, 64<<20, append(configure, func(settings *config.Node) {
-		settings.PeerAddress = p.Link.listen(t, settings.PeerAddress)
-	})...)
+	p := &Pair{Hook: hook, t: t}
+	p.Pair = pairtest.Start(t, volumeCount, 64<<20, configure...)
 	p.StopInSync()
 	p.DefinitionDirectory = filepath.Join(p.Directory, "definitions")
 	require.NoError(t, os.Mkdir(p.DefinitionDirectory, 0o755))
