@@ -17,4 +17,5 @@ faults) arguments=(-parallel 4 -run AfterAFaultInAMigration -long) ;;
 reboots) arguments=(-parallel 1 -run "RebootedInTurn/${HOOK:-}" -vms "$((${VMS:-40} - 3))") ;;
 *) echo "usage: migration.sh pause|faults|reboots" >&2 && exit 2 ;;
 esac
-go test ./test/servers -count 1 -timeout 2h -v "${arguments[@]}" | grep -v '^=== '
+make --silent build
+TWINDISK_TEST_PROGRAMS=$PWD/bin go test ./test/servers -count 1 -timeout 2h -v "${arguments[@]}" | grep -v '^=== '

@@ -22,11 +22,13 @@ install -D -m 644 systemd/tmpfiles.conf "$root/usr/lib/tmpfiles.d/twindisk.conf"
 install -D -m 644 -t "$root/usr/share/twindisk" monitoring/{alerts.yml,dashboard.json} hooks/example.args
 (cd ../docs && find . -name '*.md' -exec install -D -m 644 {} "$root/usr/share/doc/twindisk/{}" \;)
 install -d "$root/etc/twindisk"
+install -D -m 644 -t "$root/etc/apparmor.d/abstractions/libvirt-qemu.d" apparmor/twindisk
 for completion in bash:bash-completion/completions/twindisk zsh:zsh/vendor-completions/_twindisk fish:fish/vendor_completions.d/twindisk.fish; do
 	"$binary_directory/twindisk" completion "${completion%%:*}" | install -D -m 644 /dev/stdin "$root/usr/share/${completion#*:}"
 done
 
 install -D -t "$root/DEBIAN" debian/{preinst,postinst,prerm,postrm}
+echo /etc/apparmor.d/abstractions/libvirt-qemu.d/twindisk >"$root/DEBIAN/conffiles"
 sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/" debian/control >"$root/DEBIAN/control"
 mkdir -p "$output_directory"
 package=$output_directory/twindisk_${version}_$architecture.deb

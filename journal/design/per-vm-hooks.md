@@ -54,7 +54,7 @@ and the earlier tests of those cases pass unchanged with the features hidden. Tw
 
 ## Limits
 
-- `vms migrate` and `vms stop NAME` need the nodes' control connection. While a node's disk has failed, only `virsh migrate` moves its VMs.
+- While a node's disk has failed, its commands reach the primary over the forwarding connection, which carries none the other way. So `vms migrate` and `vms stop NAME` for its VMs must run on that node.
 - A VM of `qemu-vms` from 0.4.0 has no monitor that answers, and migrates only after its next start.
 - `qemu-vms` shows a paused VM as running, and a QEMU that ends itself with an error as off.
 - If the destination's server dies in the final pause while the source's socket is full, QEMU's monitor does not answer, and the VM stays paused until TCP gives up.

@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
+	"twindisk/test/program"
 	"twindisk/test/servers"
 )
 
@@ -22,7 +23,7 @@ var (
 	idleVMCount    = flag.Int("vms", 0, "the `number` of further Linux guests on the servers that are rebooted")
 )
 
-func TestMain(m *testing.M) { pairtest.RunTests(m) }
+func TestMain(m *testing.M) { pairtest.RunTests(m, program.PowerLoss) }
 
 func runForEachHook(t *testing.T, test func(t *testing.T, hook servers.Hook)) {
 	t.Parallel()

@@ -17,6 +17,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 	"twindisk/test/servers"
 )
@@ -158,6 +159,30 @@ func TestLostServerRestartsOnlyItsOwnVMs(t *testing.T) {
 	p.Servers[nodeA].PowerOff() // The secondary.
 	p.WaitForVM("nbd", admin.VMRunning, nodeB)
 	waitForChecks(t, p, nodeB, "vhost")
+}
+
+func TestVMsLeaveAServerWhoseDiskHasFailed(t *testing.T) {
+	t.Parallel()
+	p := servers.Start(t, servers.QEMU, 2)
+	p.StartVMs(withScript(vhostVM, checkedFilesScript), nbdVM)
+	waitForChecks(t, p, nodeA, "vhost")
+	require.NoError(t, powerloss.SetFault(p.LoadConfig(nodeA), powerloss.Fault{Kind: powerloss.FailingWrites}))
+	p.AwaitDegraded(nodeB)
+	waitForChecks(t, p, nodeA, "vhost")
+	p.RunCommand(nodeA, 0, "vms", "stop", "nbd")
+
+	// The copy outlasts the time after which the nodes end a migration that lacks its other end.
+	p.RunMonitorCommand(nodeA, "vhost", "migrate_set_parameter max-bandwidth 100K")
+	command := p.StartCommand(nodeA, "vms", "migrate", "--all")
+	totalTimePattern := regexp.MustCompile(`total time: (1[5-9]|[2-9]\d)\d{3} ms`)
+	p.WaitUntil("the migration has lasted 15 s", func() bool {
+		return totalTimePattern.MatchString(p.RunMonitorCommand(nodeA, "vhost", "info migrate"))
+	})
+	p.RunMonitorCommand(nodeA, "vhost", "migrate_set_parameter max-bandwidth 1G")
+	require.Zero(t, command.AwaitExitCode(), "%s", &command.ErrorOutput)
+	p.Servers[nodeA].PowerOff()
+	waitForChecks(t, p, nodeB, "vhost")
+	p.WaitForVM("nbd", admin.VMStopped, nodeB)
 }
 
 func TestSwitchoverNamesTheVMThatStays(t *testing.T) {

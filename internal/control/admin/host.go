@@ -31,6 +31,15 @@ type Host struct {
 	LostData string `json:"lost_data,omitzero"`
 }
 
+// NewHostWithVMs stands for a peer of which only the names of its running VMs are known.
+func NewHostWithVMs(names []string) *Host {
+	host := &Host{}
+	for _, name := range names {
+		host.VMs = append(host.VMs, VM{Name: name, State: VMRunning})
+	}
+	return host
+}
+
 // The elements of Host.Features.
 const (
 	// PerVMFeature means that the hooks know each VM's state, and start or stop one VM. No VM then follows the role.
@@ -62,10 +71,7 @@ func (s *Status) AddHosts(own Host, peer *Host, stoppedNames []string) {
 	var hosts [2]*Host
 	hosts[s.Node], hosts[s.Node.Peer()] = &own, peer
 	if peer == nil {
-		hosts[s.Node.Peer()] = &Host{}
-		for _, name := range own.PeerVMs {
-			hosts[s.Node.Peer()].VMs = append(hosts[s.Node.Peer()].VMs, VM{Name: name, State: VMRunning})
-		}
+		hosts[s.Node.Peer()] = NewHostWithVMs(own.PeerVMs)
 	}
 	primary := peer
 	if s.Role == Primary {

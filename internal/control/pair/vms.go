@@ -1,7 +1,7 @@
 package pair
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 
 	"twindisk/internal/base/task"
@@ -34,11 +34,14 @@ func (p *Pair) HandleVMCommands(handler func(admin.VMCommand) (output string, er
 	})
 }
 
+// ErrPeerNotConnected means that a command was not sent.
+var ErrPeerNotConnected = errors.New("the other node is not connected")
+
 // RunVMCommandOnPeer returns the output of the peer's handler.
 func (p *Pair) RunVMCommandOnPeer(t *task.Task, command admin.VMCommand) (string, error) {
 	s := p.session
 	if s == nil || !s.IsAccepted() {
-		return "", fmt.Errorf("node %s is not connected", p.options.Self.Peer())
+		return "", ErrPeerNotConnected
 	}
 	reply, err := vmProcedure.Call(t, s.Connection, command)
 	if err == nil {

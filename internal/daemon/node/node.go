@@ -127,12 +127,10 @@ func (n *node) start(ctx context.Context) error {
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
 	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates, network: n.network}
+	n.frontend.vms.service = n.service
 	if n.service.pair, err = n.frontend.start(options); err != nil {
 		return err
 	}
-	n.service.pair.HandleVMCommands(func(command admin.VMCommand) (string, error) {
-		return n.service.RunVMCommand(n.frontend.vms.ctx, command)
-	})
 	n.frontend.vms.start(n.frontend.serveAnnounced)
 	if err := n.startPair(ctx, slowStart); err != nil {
 		return err

@@ -45,7 +45,8 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 	k.endpoint = forward.NewEndpoint(forward.Options{
 		Options: token.Options{
 			Self: options.Self, Scheduler: scheduler, TakeoverTimeout: options.TakeoverTimeout, Logger: options.Logger,
-			IsServing: func() bool { return k.pair.IsServing() }, DoClientsFollowRole: f.vms.doVMsFollowRole,
+			IsServing: func() bool { return k.pair.IsServing() }, RunCommand: f.vms.handlePeerCommand,
+			DoClientsFollowRole: f.vms.doVMsFollowRole,
 		},
 		NewExecutor: options.NewExecutor, Network: options.Network, Pool: pool, PeerTimeout: options.PeerTimeout,
 		IOHoldTimeout: options.IOHoldTimeout, AreGuestsSuspended: f.vms.hooks.AreGuestsSuspended,
@@ -65,6 +66,7 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 	options.Network, options.OnPeerContact = k.endpoint.WrapNetwork(), k.endpoint.RecordPeerContact
 	options.BeginContentChange, options.DoVMsFollowRole = k.beginContentChange, f.vms.doVMsFollowRole
 	k.pair = pair.New(options)
+	k.pair.HandleVMCommands(f.vms.handlePeerCommand)
 	scheduler.Post(func() { k.supervisor = holder.StartSupervisor(k.registry) })
 	return k.pair, nil
 }

@@ -11,12 +11,15 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 	"twindisk/internal/daemon/hooks"
+	"twindisk/internal/serve/token"
 )
 
 // A node gives its peer these actions as parts of an operator's command.
 const (
-	// shutDownVM is admin.StopVM without the catalog.
+	// storeStop and shutDownVM are the two parts of admin.StopVM. Only the primary executes the first.
+	storeStop  admin.VMAction = "store-stop"
 	shutDownVM admin.VMAction = "shut-down"
 	// receiveVM prepares a migration's destination, and returns its ticket. discardVM kills that if it has no state.
 	receiveVM admin.VMAction = "receive"
@@ -99,8 +102,27 @@ func (m *vmManager) callPeer(ctx context.Context, action admin.VMAction, name st
 		defer context.AfterFunc(ctx, func() { _, _ = m.callPeer(m.ctx, cancelVM, name) })()
 	}
 	return runForResult(m.ctx, m.tokens.pair, func(t *task.Task) (string, error) {
-		return m.tokens.pair.RunVMCommandOnPeer(t, admin.VMCommand{Action: action, Name: name})
+		command := admin.VMCommand{Action: action, Name: name}
+		output, err := m.tokens.pair.RunVMCommandOnPeer(t, command)
+		if !errors.Is(err, pair.ErrPeerNotConnected) || !m.isForwarding() {
+			return output, err
+		}
+		reply, err := m.tokens.endpoint.Call(t, token.Call{Op: token.RunCommand, Command: command})
+		if reply.Failure != "" {
+			err = errors.New(reply.Failure)
+		}
+		return reply.Output, err
 	})
+}
+
+// isForwarding reports that a primary on the other node answers this one, as it does even while this one's disk has failed.
+// It runs on the control loop.
+func (m *vmManager) isForwarding() bool {
+	return !m.tokens.endpoint.IsPrimary() && m.tokens.registry.HasLease()
+}
+
+func (m *vmManager) handlePeerCommand(command admin.VMCommand) (string, error) {
+	return m.service.RunVMCommand(m.ctx, command)
 }
 
 // findVM returns the current state of the VM called name on both nodes.
@@ -198,6 +220,8 @@ func (s *service) RunVMCommand(ctx context.Context, command admin.VMCommand) (st
 		return s.stopVM(ctx, name)
 	case admin.MigrateVM:
 		return "", s.migrateVM(ctx, name)
+	case storeStop:
+		return "", s.setVMStopped(ctx, name, true)
 	case shutDownVM:
 		defer m.refreshVMs(ctx)
 		m.cancelOperations(name)
@@ -225,15 +249,15 @@ func newUnknownVMError(name string) error {
 
 func (s *service) stopVM(ctx context.Context, name string) (string, error) {
 	m := s.vms
-	if m.getRole().set.IsSecondary {
-		return m.callPeer(ctx, admin.StopVM, name)
-	}
 	status, vm, err := s.findVM(ctx, name)
-	if err == nil && vm.Name == "" {
+	switch {
+	case err != nil:
+	case vm.Name == "":
 		err = newUnknownVMError(name)
-	}
-	if err == nil {
+	case status.Role == admin.Primary:
 		err = s.setVMStopped(ctx, name, true)
+	default:
+		_, err = m.callPeer(ctx, storeStop, name)
 	}
 	if err != nil {
 		return "", err
@@ -286,7 +310,7 @@ func (s *service) migrateVM(ctx context.Context, name string) error {
 func (m *vmManager) cancelWithoutPeer(ctx context.Context, cancel func()) {
 	for contactTime := time.Now(); time.Since(contactTime) < strayTimeout && ctx.Err() == nil; time.Sleep(time.Second) {
 		m.tokens.call(func(*task.Task) {
-			if m.tokens.pair.GetPeerHost() != nil {
+			if m.tokens.pair.GetPeerHost() != nil || m.isForwarding() {
 				contactTime = time.Now()
 			}
 		})

@@ -35,6 +35,8 @@ type vmManager struct {
 	hooks   *hooks.Runner
 	history *vmhistory.History
 	tokens  *tokens
+	// service executes the peer's commands. It is set before the pair starts.
+	service admin.Service
 	// ctx ends when the daemon closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -123,7 +125,7 @@ func (m *vmManager) start(onKindChange func()) {
 		var strayNames []string
 		m.tokens.call(func(*task.Task) {
 			peer = m.tokens.pair.GetPeerHost()
-			strayNames = m.listStrayVMs(own.VMs, peer)
+			strayNames = m.listStrayVMs(own.VMs, cmp.Or(peer, admin.NewHostWithVMs(m.tokens.registry.ListPeerVMs())))
 		})
 		wasPerVM := m.isPerVM.Load()
 		if m.recordCheck(&own, peer); m.isPerVM.Load() != wasPerVM {
@@ -187,7 +189,7 @@ func (m *vmManager) listStrayVMs(vms []admin.VM, peer *admin.Host) (names []stri
 		case holder.MustClaim:
 			isStray = vm.State.HasProcess() && peerState == admin.VMRunning
 		case holder.NoToken:
-			isStray = vm.State == admin.VMRunning && peerState == admin.VMRunning && peer.IsPromoted
+			isStray = vm.State == admin.VMRunning && peerState == admin.VMRunning && m.getRole().set.IsSecondary
 		case holder.HasToken:
 		}
 		if isStray && m.isPerVM.Load() {

@@ -72,10 +72,6 @@ func (s *Supervisor) AreGuestsSuspended() bool { return suspension(s.suspension.
 
 func (s *Supervisor) getTickInterval() time.Duration { return s.options.PeerTimeout / 5 }
 
-func (s *Supervisor) hasLease() bool {
-	return s.options.Scheduler.Now() < s.registry.region.getLeaseExpiry()
-}
-
 func (s *Supervisor) tick() {
 	s.options.Scheduler.After(s.getTickInterval(), s.tick)
 	s.killLostVMs()
@@ -122,7 +118,7 @@ func (s *Supervisor) sendHeartbeats(t *task.Task) {
 		}
 		s.applyVerdicts(reply, reported)
 		// A VM may have been restarted on the other node while the lease had expired.
-		if s.hasLease() || !slices.ContainsFunc(r.clients, (*client).mustBeKilled) {
+		if s.registry.HasLease() || !slices.ContainsFunc(r.clients, (*client).mustBeKilled) {
 			r.region.setLeaseExpiry(sentAt + s.options.PeerTimeout)
 		}
 		s.supersedeVMs(reply.PeerVMs)
@@ -142,7 +138,7 @@ func (s *Supervisor) applyVerdicts(reply token.Reply, reported []reportedState) 
 		switch {
 		case g.changeCount != state.changeCount:
 		// A source that has migrated is left to its manager. But one that was suspended may be running again.
-		case isLost && (g.State != saved || !s.hasLease()):
+		case isLost && (g.State != saved || !s.registry.HasLease()):
 			s.registry.loseGrant(c, g, errSuperseded)
 		case g.State == loaded && g == c.Grants[0] && areUnopposed(c.Grants, reply.Unopposed):
 			// An idle guest on NBD would leave its volumes without an attachment for any time.
@@ -194,14 +190,14 @@ func (s *Supervisor) killVM(t *task.Task, c *client) {
 func (s *Supervisor) enforceLease(t *task.Task) {
 	scheduler := s.options.Scheduler
 	var suspendAt, resumeAt time.Duration
-	mustSuspend := func() bool { return !s.hasLease() && scheduler.Now() >= suspendAt }
+	mustSuspend := func() bool { return !s.registry.HasLease() && scheduler.Now() >= suspendAt }
 	mayResume := func() bool {
-		return s.hasLease() && suspension(s.suspension.Load()) != resumed && scheduler.Now() >= resumeAt
+		return s.registry.HasLease() && suspension(s.suspension.Load()) != resumed && scheduler.Now() >= resumeAt
 	}
 	for {
 		t.WaitUntil(&s.changed, func() bool { return mustSuspend() || mayResume() })
 		next, repeatAt := resumed, scheduler.Now()+s.options.PeerTimeout
-		if s.hasLease() {
+		if s.registry.HasLease() {
 			suspendAt, resumeAt = 0, repeatAt
 		} else {
 			next, suspendAt, resumeAt = suspended, repeatAt, 0

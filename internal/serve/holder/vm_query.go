@@ -41,8 +41,16 @@ func (r *Registry) IsKnown(process Process) bool { return r.findClient(process) 
 // The reason for which it has ended here then keeps it off no longer.
 func (r *Registry) IsSuperseded(name string) bool { return r.vms.isSuperseded(name) }
 
-// ListPeerVMs returns the VMs that had tokens on the other node at the primary's latest answer.
-func (r *Registry) ListPeerVMs() []string { return r.vms.peerNames }
+// HasLease reports that a serving primary, which may be this node, has answered within PeerTimeout.
+func (r *Registry) HasLease() bool { return r.options.Scheduler.Now() < r.region.getLeaseExpiry() }
+
+// ListPeerVMs returns the VMs that have tokens on the other node. It needs no control connection, but a lease.
+func (r *Registry) ListPeerVMs() []string {
+	if !r.HasLease() {
+		return nil
+	}
+	return r.vms.peerNames
+}
 
 // Supersede makes IsSuperseded true until the VM called name gets a token on this node.
 func (r *Registry) Supersede(name string) {

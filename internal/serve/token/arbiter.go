@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 )
 
 // tickInterval separates the checks for a silent peer, and the attempts to end an attachment.
@@ -31,7 +32,9 @@ type Options struct {
 	// DoClientsFollowRole, unless it is nil, reports that a secondary serves no client. A promotion then ends the
 	// peer's attachments at once.
 	DoClientsFollowRole func() bool
-	Logger              *slog.Logger
+	// RunCommand serves a peer that has no control connection, as while its disk has failed. It may block.
+	RunCommand func(admin.VMCommand) (output string, err error)
+	Logger     *slog.Logger
 }
 
 // Export is a volume that the primary serves.
@@ -137,6 +140,9 @@ func (a *Arbiter) Execute(t *task.Task, node block.NodeID, call Call, isAbandone
 	if node != a.options.Self {
 		a.RecordPeerContact()
 	}
+	if call.Op == RunCommand {
+		return a.runCommand(t, call.Command), nil
+	}
 	a.reports[node].record(call)
 	a.changed.Notify()
 	if !a.isServing() {
@@ -162,6 +168,16 @@ func (a *Arbiter) Execute(t *task.Task, node block.NodeID, call Call, isAbandone
 	awaitedCount := other.heartbeatCount + 2
 	t.WaitUntil(&a.changed, func() bool { return other.heartbeatCount >= awaitedCount || isCancelled() })
 	return a.changeAttachments(t, node, call, volumes, isCancelled)
+}
+
+func (a *Arbiter) runCommand(t *task.Task, command admin.VMCommand) (reply Reply) {
+	if err := t.Offload(func() (err error) {
+		reply.Output, err = a.options.RunCommand(command)
+		return err
+	}); err != nil {
+		reply.Failure = err.Error()
+	}
+	return reply
 }
 
 // mayHolderBeGone reports that refusal is due to a client of the other node, whose exit may not be reported yet.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 )
 
 // Op is the operation of a Call. Each one may be repeated with the same result.
@@ -27,6 +28,8 @@ const (
 	Load Op = "load"
 	// Claim takes the volumes for a VM that has their save IDs.
 	Claim Op = "claim"
+	// RunCommand has no report and no grants, and is not repeated. It passes Call.Command to Options.RunCommand.
+	RunCommand Op = "run-command"
 )
 
 // Grant is one client's part in one volume.
@@ -80,9 +83,10 @@ type Report struct {
 // Call is a node's request to the primary. A node's calls must reach the Arbiter in the order in which their reports
 // were made, and each report lists the call's own grants.
 type Call struct {
-	Op     Op      `json:"op"`
-	Grants []Grant `json:"grants,omitzero"`
-	Report Report  `json:"report"`
+	Op      Op              `json:"op"`
+	Grants  []Grant         `json:"grants,omitzero"`
+	Report  Report          `json:"report"`
+	Command admin.VMCommand `json:"command,omitzero"`
 }
 
 // Reply is the primary's answer to a Call.
@@ -90,6 +94,10 @@ type Reply struct {
 	// Refusal is nil if the call has succeeded. Grants then has its result, in the call's order.
 	Refusal *Refusal `json:"refusal,omitzero"`
 	Grants  []Grant  `json:"grants,omitzero"`
+
+	// Output and Failure answer RunCommand.
+	Output  string `json:"output,omitzero"`
+	Failure string `json:"failure,omitzero"`
 
 	// The remaining fields answer a Heartbeat.
 
