@@ -12,3 +12,5 @@ Millions of scattered writes were not tried, and neither was the failed write-ba
 **A fix that was undone.** `create`, `adopt` and `resize` refused a volume whose largest possible metadata did not fit. That refused the set-up of S16, whose volumes keep running on a part of the reserve, for a failure that nobody has shown.
 
 **The first part is closed in 0.5.0.** A volume whose metadata does not fit is refused: `TestNamedVolumeNeedsSpaceForItsMetadata`. The failed write at a readmission was not tried.
+
+**The second part is closed too.** A write that fails on the primary after the end of a resync [outdates its replica](../design/one-failed-image.md), and moves no role: `TestReadSucceedsAfterFailedWritesBeforeReadmission` and `TestFailedWriteStaysDirtyAfterSwitchover`.

@@ -11,3 +11,5 @@ A pair with many VMs is rarely idle, so `fstrim` alone will seldom bring its ful
 **No fix was tried.** The finder's idea: after `peerDiskFull`, keep guests' writes local and dirty until the pass over holes has ended.
 
 **Expected failure.** `S176-guest-write-ends-pass-over-holes.py`. Its control leaves the guest idle.
+
+**Closed in 0.5.0.** A write that the full node fails [outdates only that replica](../design/one-failed-image.md), and its resync applies the discards first. `TestDiskFillsUp` has the history, as "secondary, until the guest discards beside its writes".

@@ -10,3 +10,5 @@ If the node's disk is completely full, an empty sparse volume of 8 MiB has the s
 **No fix was tried,** and the finder proposed none. The creation would have to follow the pass over the holes of the existing volumes.
 
 **Expected failure.** `S177-new-volume-blocks-missed-discards.py` shows the thick case. Its control creates the volume after the rejoin.
+
+**Narrower in 0.5.0.** A thick image that does not fit is allocated at the end of the resync instead: `TestVolumeThatFitsOnlyAfterMissedDiscardsIsCopied`. A disk without room for the new volume's metadata still ends the handshake, and the script now shows that case.

@@ -161,6 +161,8 @@ func (m *model) emitImageFailures(s *state) {
 			next.nodes[0].logPosition++
 			next.nodes[1].logPosition++
 			m.excludePeer(&next, 1-i)
+			next.nodes[1-i].witnessPosition = s.nodes[1-i].witnessPosition
+			m.storeCurrentPosition(&next)
 			failed.isCurrent, next.history.hasImageFailed, next.isVolumeDegraded = true, true, true
 			m.emit(next, "fail-image(%d,%d)", i, failed.image)
 		}

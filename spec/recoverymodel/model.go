@@ -68,6 +68,8 @@ const (
 	ExclusionPosition
 	// OutdatedReplica serves no replica that has missed writes, even if its node is listed alone.
 	OutdatedReplica
+	// OutdatedPosition has a replica store a new position of the current one before it is outdated, and at each flush.
+	OutdatedPosition
 	ruleCount
 )
 

@@ -21,6 +21,7 @@ var (
 		{WriteCount: 1, FaultCount: 2, DamageCount: 1, HasLostSum: true},
 		{WriteCount: 1, FaultCount: 2, HasRestore: true},
 		{WriteCount: 1, FaultCount: 2, HasImageFailure: true},
+		{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true},
 	}
 	largeBounds = []Bounds{
 		{WriteCount: 3, FaultCount: 3},
@@ -93,6 +94,9 @@ func TestEachRuleHasCounterexample(t *testing.T) {
 		"BadEnds":               {BadEnds, damage, IntactCopyRefused},
 		"NoFlushException":      {NoFlushException, restore, WrongReadInClass2},
 		"ExclusionPosition":     {ExclusionPosition, restore, WrongReadInClass2},
+		"OutdatedPosition": {
+			OutdatedPosition, Bounds{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true}, WrongReadInClass2,
+		},
 		"OutdatedReplica": {
 			OutdatedReplica, Bounds{WriteCount: 1, FaultCount: 1, HasImageFailure: true}, WrongReadInClass2,
 		},

@@ -4,11 +4,13 @@ import "twindisk/internal/mirror/recovery"
 
 // decideStart applies table A to node i.
 func (s *state) decideStart(i int, isConnected bool) recovery.StartAction {
+	// The witness lists both nodes of a degraded volume, so one that has rebooted needs its peer.
+	knowsPeerPosition := isConnected || s.isVolumeDegraded && !s.nodes[i].isCurrent
 	describe := func(own, peer *node) recovery.Start {
 		return recovery.Start{
 			HasWitnessRecord: true, IsLogIntact: !own.isRolledBack,
 			HasKnownPositions: own.logPosition >= own.witnessPosition &&
-				(!isConnected || own.position >= peer.peerPosition),
+				(!knowsPeerPosition || own.position >= peer.peerPosition),
 			IsListed: own.isListed, IsPeerListed: peer.isListed,
 			IsConnected: isConnected, MayExcludePeer: own.isCurrent,
 		}

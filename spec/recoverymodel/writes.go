@@ -110,10 +110,22 @@ func (m *model) emitFlush(s *state) {
 	}
 	next := *s
 	next.guest.allowedSinceFlush, next.guest.isSealed = s.guest.allowed, true
-	if s.isAlone() && (s.resync != compared || m.hasRule(NoFlushException)) {
+	if s.isVolumeDegraded {
+		m.storeCurrentPosition(&next)
+	} else if s.isAlone() && (s.resync != compared || m.hasRule(NoFlushException)) {
 		next.getPrimary().witnessPosition = s.getPrimary().logPosition
 	}
 	m.emit(next, "flush")
+}
+
+func (m *model) storeCurrentPosition(s *state) {
+	if m.hasRule(OutdatedPosition) {
+		s.getPrimary().position = s.getNextPosition()
+		s.getPeer().peerPosition = s.getPrimary().position
+		if s.operation == writing && s.getPrimary().stage == beforeRecord { // Its record follows that entry.
+			s.current.position = s.getNextPosition()
+		}
+	}
 }
 
 func (m *model) emitBackgroundSteps(s *state) {

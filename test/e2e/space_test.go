@@ -127,3 +127,22 @@ func TestLargeSparseVolumesLeaveSmallDataDirectoryUsable(t *testing.T) {
 	p.RequireContent(p.a.id, "second", 0, data)
 	require.True(t, p.a.getStatus().WouldTakeOver)
 }
+
+func TestVolumeThatFitsOnlyAfterMissedDiscardsIsCopied(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Options{Volumes: 1, Configure: func(settings *config.Node) {
+		settings.DataDirectory = mountSmallFileSystem(t, "tmpfs")
+	}})
+	data := pairtest.GenerateData(1, 20*mib)
+	p.WriteVolume(p.a.id, "vm00", 0, data)
+	p.WriteVolume(p.a.id, "vm00", 20*mib, data)
+	p.b.stop(syscall.SIGTERM)
+	d := p.a.openNBD("vm00")
+	require.NoError(t, d.Discard(t.Context(), 0, 40*mib))
+	p.a.runCommand("volume", "create", "second", "--size", "40M")
+	p.WriteVolume(p.a.id, "second", 0, data)
+	p.WriteVolume(p.a.id, "second", 20*mib, data)
+	p.b.start()
+	p.waitUntilHealthy()
+	p.requireIdenticalCopies()
+}

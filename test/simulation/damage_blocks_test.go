@@ -134,7 +134,8 @@ func TestDamageAfterBothLosePower(t *testing.T) {
 		g.startBothAndAwaitSync()
 		s.runVerify() // The marked regions may still await their comparison.
 		isUnrepaired := func(report divergence.Report) bool { return !report.Repaired && report.Cause != divergence.Unverified }
-		require(!slices.ContainsFunc(s.nodes[nodeA].pair.ListDivergences(), isUnrepaired), "the pair has failed to repair some of %+v", s.reports)
+		// The image check may still be reading a repaired block back.
+		s.waitUntil(time.Second, "repaired", func() bool { return !slices.ContainsFunc(s.nodes[nodeA].pair.ListDivergences(), isUnrepaired) })
 
 		// The checksums from before the power loss must not make the old content look right.
 		faultyNode := block.NodeID(s.Random.IntN(2))

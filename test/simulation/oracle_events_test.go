@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"twindisk/internal/base/block"
@@ -49,19 +50,24 @@ func newOracle(g *guests, indexes []int64) *oracle {
 func (o *oracle) noteFault() {
 	o.observeHosts()
 	o.checkListedMetadata()
+	o.checkOutdatedPeers()
 	for _, b := range o.allBlocks {
 		o.update(b)
 	}
 }
 
 // noteSwap follows each change of the witness's record.
-func (o *oracle) noteSwap() {
+func (o *oracle) noteSwap() { o.updateStaleCopies(true) }
+
+func (o *oracle) updateStaleCopies(isSwap bool) {
 	for _, b := range o.allBlocks {
 		for _, id := range bothNodes {
 			state, source := &b.copies[id], &b.copies[id.Peer()]
 			wasStale := state.isStale
-			state.isStale = o.g.isExcluded(id) && (wasStale || len(b.open) > 0)
-			o.followOpenWrites(id, b, wasStale)
+			state.isStale = !o.g.isListed(id, b.volume) && (wasStale || len(b.open) > 0)
+			if isSwap {
+				o.followOpenWrites(id, b, wasStale)
+			}
 			// A resync copies nothing from a source that cannot prove its copy.
 			lacksWrite := !o.isValid(b, state.content) || !bytes.Equal(state.content, source.content)
 			if wasStale && !state.isStale && (b.mayBeBad || b.lostAt != 0) && lacksWrite {
@@ -95,7 +101,7 @@ func (o *oracle) noteWriteStart(volume string, w *write) {
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
 		b.writes, b.open, b.served = append(b.writes, w), append(b.open, w), nil
 		for _, id := range bothNodes {
-			b.copies[id].isStale = b.copies[id].isStale || o.g.isExcluded(id)
+			b.copies[id].isStale = b.copies[id].isStale || !o.g.isListed(id, volume)
 		}
 		o.update(b)
 	}
@@ -180,6 +186,9 @@ func (b *blockState) requireStableRead(content []byte, startedAt time.Duration) 
 func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 	o.g.logs[id].observeOperation(path, op)
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
+	if op.Kind == store.Write && strings.HasSuffix(path, ".checkpoint") || volume != "" && len(o.g.outdatedVolumes[id]) > 0 {
+		o.g.observeOutdated()
+	}
 	for _, b := range node.misdirectedTo {
 		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
 			mayBeInRepair := b.copies[id].isDamaged() // The node may have read the copy already.

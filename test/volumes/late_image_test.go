@@ -3,7 +3,6 @@ package volumes
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -36,12 +35,8 @@ func TestSecondaryKeepsMetadataOfLateImage(t *testing.T) {
 			if kind == "linked image" {
 				require.NoError(t, os.Symlink(p.GetPath(nodeB, "unmounted/vm00.img"), path))
 			}
-			countConnections := func() int {
-				return strings.Count(pairtest.ReadText(p.GetPath(nodeB, "node.log")), "connected to the peer")
-			}
-			earlierCount := countConnections()
 			p.StartNodes(nodeB)
-			p.WaitUntil("a merge has failed", func() bool { return countConnections() >= earlierCount+2 })
+			awaitProblem(p, nodeB, "has one copy, because this node cannot open its image")
 			require.Equal(t, expected, listMetadata())
 			require.NoError(t, os.RemoveAll(path))
 			require.NoError(t, os.Rename(path+".absent", path))

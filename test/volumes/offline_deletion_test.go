@@ -4,9 +4,9 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"twindisk/internal/control/admin"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestOfflineVolumeOfRunningVMIsNotDeleted(t *testing.T) {
@@ -15,7 +15,8 @@ func TestOfflineVolumeOfRunningVMIsNotDeleted(t *testing.T) {
 		"driver=nbd,node-name=disk,server.type=unix,export=old,reconnect-delay=600,server.path="+c.GetPath(nodeA, "nbd.sock"))
 	require.NoError(t, hypervisor.Start())
 	c.WaitUntil("the hypervisor attaches", func() bool { return findVolume(c.Pair, nodeA, "old").Attached })
-	c.restartWithoutImage(admin.Resyncing, admin.InSync)
+	c.restartWithoutImage()
+	c.requireOtherVolumeServed(admin.InSync)
 	c.RequireRefusal(nodeA, "is attached to the VM", "volume", "delete", "old")
 	require.True(t, findVolume(c.Pair, nodeA, "old").Attached)
 

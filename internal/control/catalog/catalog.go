@@ -56,6 +56,8 @@ type Volume interface {
 	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
 	IsOffline() bool
+	// ReopenImage ends IsOffline. isReplaced is that of RecoverReplica.
+	ReopenImage(t *task.Task, isReplaced bool) error
 	// IsIncomplete reports that the node has not finished its first copy of the volume.
 	IsIncomplete() bool
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.

@@ -197,7 +197,10 @@ func (c *volumeSet) createVolume(t *task.Task, entry Entry, image Image, conditi
 			HasForeignContent: entry.ReadySize > 0 && check.isAccepted, // The operator may have accepted the node's own image.
 		})
 		if err == nil && condition == volumestate.NeverCopied && imageSize == 0 && entry.Provisioning == admin.Thick {
-			err = v.AllocateImage(t)
+			// Otherwise the resync may first free the space, and the image is allocated at its end.
+			if usableBytes, spaceErr := c.GetUsableBytes(t, image.Path); spaceErr != nil || usableBytes >= entry.Size {
+				err = v.AllocateImage(t)
+			}
 		}
 		return err
 	})

@@ -292,6 +292,8 @@ func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 
 func (v *fakeVolume) IsOffline() bool { return false }
 
+func (v *fakeVolume) ReopenImage(*task.Task, bool) error { return nil }
+
 func (v *fakeVolume) IsIncomplete() bool { return v.isIncomplete }
 
 func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {

@@ -65,7 +65,6 @@ func (p *Pair) completeUnlistedImage(t *task.Task, id uint64, isRolledBack bool)
 	var info store.Info
 	err = t.Offload(func() (err error) { info, err = p.options.Files.Stat(path); return err })
 	v := replication.New(p.shared, p.Scheduler, id, name, p.getPaths(id, path))
-	v.Replica.OnWriteBackError = func(error) {} // The caller reports it.
 	if err != nil || file.Identity == "" || info.GetImageIdentity() != file.Identity || v.Replica.Image.Open(t, false) != nil {
 		v.Replica.Image.SetOffline(errors.New("the image is a named one, or cannot be found"))
 	}

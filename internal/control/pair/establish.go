@@ -85,7 +85,7 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	for _, v := range volumes {
 		link, join := s.link, joins[v]
 		v.linkedIn = s
-		// An offline image cannot be compared. That keeps the pair from being in sync only if either node may lack a write.
+		// Two offline images cannot be compared.
 		isDeferred := v.IsOffline() && join.AreBothCurrent() || v.entry.HasNoSource() || v.isCreationPaused() // No guest has used the latter.
 		v.Post(func() {
 			v.AttachPrimary(link, join)
@@ -99,15 +99,16 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 
 // handlePrepare is the secondary's part of linkVolumes.
 func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summaries, error) {
-	if err := p.refuseWithOfflineVolume(s); err != nil {
-		return nil, err
-	}
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { _, isListed := other[v.entry.ID]; return !isListed })
 	own, err := p.beginMerges(t, s, volumes)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := p.joinPeer(t, s, volumes, own, other); err != nil {
+	joins, err := p.joinPeer(t, s, volumes, own, other)
+	if err == nil {
+		err = p.refuseWithOfflineVolume(s, volumes, joins)
+	}
+	if err != nil {
 		return nil, err
 	}
 	// The volumes are attached before the reply, after which their frames may arrive on an existing link.
@@ -178,6 +179,7 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, own, other 
 		if record := p.machine.GetState().Record; record.IsForced {
 			joins[v] = joins[v].AfterPromotion(record.Primary == self)
 		}
+		joins[v] = joins[v].WithOfflineImages()
 	}
 	err := p.runInSession(t, s, volumes, func(t *task.Task, v *volume) error { return v.JoinPeer(t, joins[v]) })
 	p.applyConditions()
@@ -186,6 +188,10 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, own, other 
 		return nil, errors.Join(err, s.Err())
 	}
 	for _, v := range volumes {
+		if !joins[v].HasSource() && v.IsOutdated() {
+			return nil, fmt.Errorf("the peer has lost the latest writes of volume %s, which this node lacks too: restore the peer's files, "+
+				"or follow the advice in this node's status", v.entry.Name)
+		}
 		if !joins[v].HasSource() {
 			if s.plan.IsAuthority[self] {
 				p.machine.MarkOutdated()

@@ -34,11 +34,16 @@ type faults struct {
 	diskStall                store.Stall
 	slowDisk, slowPeer       slowMeter
 
+	// aloneSince is when the node began to serve without its peer, or else now.
+	aloneSince time.Duration
+
 	// The rest describes the time since the latest resync.
 	diskErr error
 	// fullAt is the time of the latest ENOSPC, or 0.
 	fullAt    time.Duration
 	peerFault string
+	// clearedAt starts that time.
+	clearedAt time.Duration
 }
 
 // measureFaults runs at each tick, and returns how long the links have made no progress.
@@ -51,6 +56,9 @@ func (p *Pair) measureFaults(runningTime time.Duration) (linkStall time.Duration
 	previous := f.diskStall.Duration
 	if f.diskStall = f.diskMonitor.Measure(runningTime, f.diskMeters); previous <= p.options.DiskTimeout && p.isDiskStalled() {
 		p.logger.Error("the disk makes no progress", "disk_timeout", p.options.DiskTimeout)
+	}
+	if (p.policy.Serve || p.machine.IsInSync()) && !p.wasRecentlyFull() { // Otherwise nothing tries the disk again.
+		f.fullAt = 0
 	}
 	if p.shared.Store.HasRunOutOfSpace.Swap(false) {
 		if !p.wasRecentlyFull() {
@@ -93,6 +101,8 @@ func (p *Pair) recordPeerFault(err error, reported peer.DisconnectReason) {
 
 func (f *faults) getDiskFault() peer.DisconnectReason {
 	switch {
+	case f.diskErr == nil && f.fullAt != 0:
+		return peer.DiskFull
 	case f.diskErr == nil:
 		return ""
 	case errors.Is(f.diskErr, replication.ErrDiskFull):
@@ -103,9 +113,12 @@ func (f *faults) getDiskFault() peer.DisconnectReason {
 
 // clearFaults follows a resync.
 func (p *Pair) clearFaults() {
-	p.faults.diskErr, p.faults.fullAt, p.faults.peerFault = nil, 0, ""
+	p.faults.diskErr, p.faults.peerFault = nil, ""
+	p.faults.clearImageFaults(p.Now())
 	p.connector.ResetFailureDelay()
 }
+
+func (f *faults) clearImageFaults(now time.Duration) { f.fullAt, f.clearedAt = 0, now }
 
 // listProblems returns what prevents a failover, causes first.
 func (p *Pair) listProblems() []string {
@@ -114,7 +127,7 @@ func (p *Pair) listProblems() []string {
 	case p.isDiskStalled():
 		causes = append(causes, fmt.Sprintf("this node's disk has made no progress for %v: check the disk, and that its file system is not frozen", f.diskStall.Duration.Round(time.Second)))
 	case isInSync:
-	case errors.Is(f.diskErr, replication.ErrDiskFull) || f.fullAt != 0 && (!p.policy.Serve || p.wasRecentlyFull()):
+	case errors.Is(f.diskErr, replication.ErrDiskFull) || f.fullAt != 0:
 		causes = append(causes, "this node's disk is full: free space or grow it, and the pair recovers by itself")
 	case f.diskErr != nil:
 		causes = append(causes, fmt.Sprintf("this node's disk has failed (%v): see the log, and check the disk", f.diskErr))
@@ -143,7 +156,16 @@ func markAsEarlier(problems []string) (marked []string) {
 
 // addFaults adds the faults that do not prevent a failover.
 func (p *Pair) addFaults(status *admin.Status) {
-	if p.wasRecentlyFull() && p.machine.IsInSync() {
+	for _, v := range p.volumes {
+		failure := v.Replica.Image.GetLatestError()
+		isRecent := failure != nil && failure.Time > max(p.faults.clearedAt, p.Now()-fullDiskPeriod)
+		if isRecent && p.faults.diskErr == nil && !v.IsOutdated() && !v.IsOffline() && !replication.IsNoSpace(failure) {
+			status.Problems = slices.Insert(status.Problems, 0, fmt.Sprintf(
+				"this node's image of volume %s has failed a write within the last minute (%s: %v): check the disk",
+				v.entry.Name, v.imagePath, failure))
+		}
+	}
+	if p.wasRecentlyFull() && p.machine.IsInSync() && !slices.ContainsFunc(p.volumes, (*volume).IsOutdated) {
 		status.Problems = slices.Insert(status.Problems, 0, "this node's disk is full, and guests' writes have failed within the last minute: free space on both nodes")
 	}
 	if age := p.faults.diskStall.OldestAge; age > p.options.DiskTimeout && !p.isDiskStalled() {

@@ -26,6 +26,7 @@ func (p *Pair) runHousekeeping(t *task.Task) {
 		}
 		if isDue {
 			inspectedAt = p.Now()
+			p.reopenImages(t)
 			p.checkImageLinks(t)
 			p.allocateThickImages(t)
 		}

@@ -47,7 +47,10 @@ func (p *Pair) Start(t *task.Task) error {
 	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
-	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runRetries, p.runDeferredComparisons, p.runCheckpointPublisher} {
+	for _, background := range []func(*task.Task){
+		p.runCheckpoints, p.runHousekeeping, p.runRetries, p.runDeferredComparisons, p.runOutdatedResyncs,
+		p.runCheckpointPublisher,
+	} {
 		p.Go(background)
 	}
 	p.verifier.Start()

@@ -300,6 +300,10 @@ func (p *Pair) applyPolicy(now time.Duration) {
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
 		p.unwritableSince = now
 	}
+	if !policy.Serve || p.machine.HasSession() && p.session.IsReady() {
+		p.faults.aloneSince = now
+	}
+	policy.HasLostPeer = now > p.faults.aloneSince+p.options.IOHoldTimeout
 	// The requests of the VMs from before a forced promotion must not complete after it.
 	isBeingPromoted := p.machine.HasWonPromotion() && p.machine.GetState().Defect != membership.NoDefect
 	policy.IsDeposed = !p.machine.IsPrimary() || p.stopping && p.session == nil || isBeingPromoted

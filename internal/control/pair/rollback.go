@@ -60,7 +60,7 @@ func (p *Pair) applyEvidence(id uint64, evidence replica.Evidence) {
 	if evidence.Condition == volumestate.RolledBack {
 		p.machine.ReportPossibleRestore()
 	}
-	if evidence.Condition == volumestate.Current {
+	if !replica.NeedsFullComparison(evidence.Condition) {
 		p.startPositions[id] = evidence.Position
 	}
 	if evidence.HasServedAlone {
@@ -92,11 +92,11 @@ func (p *Pair) detectLogRollback(syncedPositions map[uint64]uint64) {
 }
 
 // applyConditions keeps the node from serving without its peer while a volume that guests
-// may have used lacks acknowledged writes. One that is offline after a promotion concerns no other.
+// may have used lacks acknowledged writes. One that is outdated, or offline after a promotion, concerns no other.
 func (p *Pair) applyConditions() {
 	for _, v := range p.volumes {
 		switch {
-		case v.IsCurrent() || v.entry.ReadySize == 0 || v.lacksFirstCopy() || faultpoint.IsActive("ignore-volume-health"):
+		case v.IsCurrent() || v.IsOutdated() || v.entry.ReadySize == 0 || v.lacksFirstCopy() || faultpoint.IsActive("ignore-volume-health"):
 		case v.Replica.GetCondition() == volumestate.RolledBack && p.machine.IsPrimary() && p.machine.GetState().Record.Degraded:
 			p.machine.MarkOutdated()
 		default:

@@ -17,6 +17,8 @@ import (
 
 // This file gives the catalog its access to a volume's files.
 
+var errImageReopened = errors.New("the image of an offline volume is back")
+
 func (p *Pair) getPaths(id uint64, imagePath string) replica.Paths {
 	return replica.Paths{Image: imagePath, MetadataPrefix: p.getMetadataPath(fmt.Sprintf("volumes/%016x", id))}
 }
@@ -35,13 +37,14 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	v := &volume{pair: p, entry: entry, imagePath: image.Path}
 	v.Volume = replication.New(p.shared, p.AcquireVolumeLoop(entry.ID), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	v.Replica.Image.IsThick = entry.Provisioning == admin.Thick
-	// The VMs of a primary outlast its daemon, and a refusal to start would restart them all on the peer.
-	mayBeOffline := p.isStarting() && p.machine.IsPrimary() && entry.ReadySize > 0
+	// The other volumes need this node.
+	mayBeOffline := p.isStarting() && entry.ReadySize > 0
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
 		if err = image.LookupErr; err == nil {
 			err = v.Replica.Image.Open(t, !image.IsNamed)
 		}
 		if err != nil && mayBeOffline {
+			v.offlineCause = err
 			v.Replica.Image.SetOffline(err)
 			return nil
 		} else if err != nil {
@@ -111,15 +114,40 @@ func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
 				return err
 			}
 		}
-		if v.IsOffline() {
-			return nil
-		}
 		return v.Replica.ApplyMissedGrowth(t, size)
 	})
 	if err != nil {
 		return err
 	}
 	return v.pair.watchImage(t, v, false)
+}
+
+func (v *volume) ReopenImage(t *task.Task, isReplaced bool) error {
+	p := v.pair
+	if isReplaced {
+		p.reportLostData("has found a different image of volume " + v.entry.Name)
+		p.endSession(errImageReopened)
+	}
+	err := p.runOnVolume(t, v, func(t *task.Task) error {
+		if isReplaced {
+			v.Detach()
+			if err := v.SetCondition(t, volumestate.ImageReplaced); err != nil {
+				return err
+			}
+		}
+		err := v.Replica.Image.Open(t, false)
+		if err == nil {
+			_ = v.Replica.WriteBack(t) // The log keeps the payloads that fail.
+		}
+		return err
+	})
+	if p.applyConditions(); err != nil {
+		return err
+	}
+	if v.offlineCause = nil; !v.IsOutdated() { // Only a connection starts its comparison.
+		p.endSession(errImageReopened)
+	}
+	return nil
 }
 
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {

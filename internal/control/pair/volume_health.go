@@ -4,20 +4,23 @@ import (
 	"fmt"
 	"slices"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/catalog"
 	"twindisk/internal/control/peer"
+	"twindisk/internal/mirror/replication"
 )
 
 // This file keeps the fault of one volume's files from stopping the other volumes.
 
-// isAvailable reports that guests and scans can use the volume.
+// isAvailable reports that guests can use the volume. An outdated replica is served from the peer's image.
 func (v *volume) isAvailable() bool {
-	return v.entry.ReadySize > 0 && !v.IsOffline() && !v.lacksFirstCopy()
+	return v.entry.ReadySize > 0 && (!v.IsOffline() || v.IsOutdated()) && !v.lacksFirstCopy()
 }
 
-func (v *volume) IsOffline() bool { return v.Replica.Image.GetOfflineCause() != nil }
+func (v *volume) IsOffline() bool { return v.offlineCause != nil }
 
 // isComparable reports that a scan may compare and repair the volume's images.
 func (v *volume) isComparable() bool {
@@ -40,23 +43,49 @@ func newLostOriginError(entry catalog.Entry) error {
 		"delete the volume, which keeps both images, and adopt it on a node whose image has the whole content", entry.Name, entry.Origin)
 }
 
-// refuseWithOfflineVolume ends the session of a secondary that has started as the primary without one of its images.
-// It could confirm no write or flush of that volume, so the primary must exclude it.
-func (p *Pair) refuseWithOfflineVolume(s *session) error {
-	index := slices.IndexFunc(p.volumes, (*volume).IsOffline)
-	if index < 0 {
-		return nil
+// refuseWithOfflineVolume ends the session of a secondary whose offline image needs more than the writes that it has missed.
+func (p *Pair) refuseWithOfflineVolume(s *session, volumes []*volume, joins map[*volume]replication.Join) error {
+	for _, v := range volumes {
+		if v.IsOffline() && !joins[v].IsOutdated() && !joins[v].AreBothCurrent() {
+			s.Disconnect(peer.DiskFailed)
+			p.connector.DelayReconnect()
+			return fmt.Errorf("volume %s is offline on node %s", v.entry.Name, p.options.Self)
+		}
 	}
-	s.Disconnect(peer.DiskFailed)
-	p.connector.DelayReconnect()
-	return fmt.Errorf("volume %s is offline on node %s", p.volumes[index].entry.Name, p.options.Self)
+	return nil
+}
+
+// reopenImages opens the images of offline volumes that are back.
+func (p *Pair) reopenImages(t *task.Task) {
+	if !slices.ContainsFunc(p.volumes, (*volume).IsOffline) {
+		return
+	}
+	p.catalogLock.Lock(t)
+	defer p.catalogLock.Unlock()
+	if p.stopping {
+		return
+	}
+	if err := p.catalog.ReopenImages(t, !p.machine.IsPrimary()); err != nil {
+		p.logger.Warn("cannot open the image of an offline volume", "error", err)
+	}
+	p.step()
+}
+
+func (p *Pair) endSession(err error) {
+	if p.session != nil {
+		p.session.Close(err)
+	}
 }
 
 // addVolumeFaults adds the faults of single volumes to status.
 func (p *Pair) addVolumeFaults(status *admin.Status) {
 	for _, v := range p.volumes {
-		if cause := v.Replica.Image.GetOfflineCause(); cause != nil {
-			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that and restart this node, or run `twindisk switchover`", v.entry.Name, cause))
+		if v.hasOutdatedReplica() {
+			status.Problems = append(status.Problems, p.describeOutdated(v))
+			status.DirtyBytes += v.outdated.missedCount * block.Size
+		} else if v.IsOffline() {
+			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that, and restart this node if the image is another one",
+				v.entry.Name, v.offlineCause))
 		}
 		if v.lacksFirstCopy() {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline, because this node had not finished its first copy: "+

@@ -36,6 +36,9 @@ type volume struct {
 	// imagePath is where the image was opened, and isUnlinked means that the path no longer leads to it.
 	imagePath  string
 	isUnlinked bool
+	// offlineCause is why the image could not be opened, or nil.
+	offlineCause error
+	outdated     outdatedState
 	// allocatedSize is the length of the thick image's prefix that is known to have no hole, and allocationErr is why it cannot grow.
 	allocatedSize int64
 	allocationErr error

@@ -24,6 +24,8 @@ func (s side) getOpposite() side { return 1 - s }
 type comparison struct {
 	// roles says what each side's replica counts for.
 	roles [2]recovery.PeerRole
+	// listedPosition exceeds the position of each record from before the link, if both replicas were current. Otherwise it is 0.
+	listedPosition replica.Position
 	// fragmentReportCount and hasVolumeReport belong to boundFragmentReports.
 	fragmentReportCount int
 	hasVolumeReport     bool
@@ -48,6 +50,9 @@ func newComparison(own *replica.Replica, join Join) comparison {
 	c.followsPromotion, c.isFirstCopy = join.followsPromotion, needsFirstCopy(join.Own) || needsFirstCopy(join.Peer)
 	c.hasReplacedImage[local] = join.Own.Condition == volumestate.ImageReplaced
 	c.hasReplacedImage[remote] = join.Peer.Condition == volumestate.ImageReplaced
+	if join.wereBothCurrent {
+		c.listedPosition = join.GetSeriesStart()
+	}
 	c.unsynced.AddSet(sets.Dirty)
 	c.unsynced.AddSet(sets.Open)
 	if join.Peer.IsRolledBack(join.Own) {
@@ -97,7 +102,7 @@ func (v *Volume) markCompared(blocks rangeset.Range, isHole bool) {
 
 // overlapsOpenRecord reports that table B has yet to decide one of blocks.
 func (v *Volume) overlapsOpenRecord(blocks rangeset.Range) bool {
-	return v.Replica.GetSets().Open.Overlaps(blocks) || v.comparison.peerOpen.Overlaps(blocks)
+	return !v.isOutdated[local] && v.Replica.GetSets().Open.Overlaps(blocks) || v.comparison.peerOpen.Overlaps(blocks)
 }
 
 // isUndecided reports that blocks must be compared before a guest may see them.

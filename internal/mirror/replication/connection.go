@@ -34,6 +34,8 @@ type Join struct {
 	// IsUnused means that no guest has used the volume, so no replica lacks a write.
 	IsUnused         bool
 	followsPromotion bool
+	// wereBothCurrent is AreBothCurrent before WithOfflineImages.
+	wereBothCurrent bool
 	// discardedPosition is the PeerPosition that AfterPromotion has removed.
 	discardedPosition replica.Position
 }
@@ -51,6 +53,11 @@ func getRole(own, peer *replica.Summary, isListed bool) recovery.PeerRole {
 
 func (j Join) getRoles() [2]recovery.PeerRole {
 	roles := [2]recovery.PeerRole{local: getRole(j.Own, j.Peer, j.IsListed), remote: getRole(j.Peer, j.Own, j.IsPeerListed)}
+	for s, isOutdated := range j.findOutdated() {
+		if isOutdated {
+			roles[side(s).getOpposite()] = recovery.PeerListed
+		}
+	}
 	if roles[local] == recovery.PeerListed || roles[remote] == recovery.PeerListed {
 		return roles
 	}
@@ -105,8 +112,11 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 			v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
 		}
 		err = v.SetCondition(t, volumestate.RolledBack)
-	case join.AreBothCurrent():
+	case join.AreBothCurrent(), join.wereBothCurrent:
 		err = v.Replica.Adopt(t, join.Peer)
+	}
+	if err == nil {
+		err = v.joinOutdated(t, join)
 	}
 	if err == nil {
 		v.resolvePayloads(t, join)
@@ -198,9 +208,9 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 	if c == nil || c.isDetached() {
 		return errLinkLost
 	}
-	compared, position := v.comparison.compared.Clone(), v.reservePosition()
-	attachment := v.Replica.GetAttachment() // A sole node may have changed it since its summary.
-	if _, err := c.run(t, wire.Header{Type: wire.Advance, Position: position}, nil, attachment[:]); err != nil {
+	compared := v.comparison.compared.Clone()
+	position, err := v.advancePeer(t, c, 0)
+	if err != nil {
 		return err
 	}
 	if c.isDetached() {
@@ -211,10 +221,21 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 	}
 	v.comparison.compared.RemoveSet(compared)
 	compared.RetainSet(v.Replica.GetSets().Dirty)
+	if v.hasOutdatedReplica() { // It may have missed a later write.
+		compared.RemoveSet(&v.comparison.unsynced)
+	}
 	for run := range compared.Runs(v.GetBlocks()) {
 		v.Replica.ClearDirty(run)
 	}
 	return v.handleDiskError(v.Replica.Advance(t, position))
+}
+
+// advancePeer has the peer store a new position, and the argument of a wire.Advance.
+func (v *Volume) advancePeer(t *task.Task, c *caller, argument uint64) (replica.Position, error) {
+	header := wire.Header{Type: wire.Advance, Position: v.reservePosition(), Argument: argument}
+	attachment := v.Replica.GetAttachment() // A sole node may have changed it since its summary.
+	_, err := c.run(t, header, nil, attachment[:])
+	return header.Position, err
 }
 
 // reservePosition returns the position of a request that is sent or logged before the next write.
@@ -232,6 +253,10 @@ func (v *Volume) reservePosition() replica.Position {
 func (v *Volume) FinishMerge(t *task.Task) error {
 	if v.link == nil {
 		return ErrNoLink // The node may have written alone since.
+	}
+	t.WaitUntil(&v.changed, func() bool { return !v.isOutdating })
+	if v.hasOutdatedReplica() {
+		return nil // Only ReadmitReplica ends that.
 	}
 	if v.caller != nil {
 		v.comparison.roles = [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed}

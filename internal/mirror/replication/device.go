@@ -202,15 +202,21 @@ func (v *Volume) completePart(op *operation, err error) {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
 	switch {
-	case op.err == nil && op.isFUA && !faultpoint.IsActive("fua-without-flush"):
+	case op.err == nil && op.needsFlush() && !faultpoint.IsActive("fua-without-flush"):
 		v.completeFUA(op)
-	case op.err == nil && op.followsInheritedRecords():
-		v.Go(func(t *task.Task) { v.completeAfterDecisions(t, op) })
+	case op.err == nil && op.needsRecovery():
+		v.Go(func(t *task.Task) { v.completeAfterRecovery(t, op) })
 	case op.err == nil && op.needsPublication():
 		v.awaitPublication(op)
 	default:
 		v.resolveReports(op)
 	}
+}
+
+// needsFlush also reports a write of which only the secondary's copy counts, so that must first close its record.
+func (op *operation) needsFlush() bool {
+	isWrite := op.request.Op == block.OpWrite || op.request.Op == block.OpZero
+	return op.isFUA || isWrite && op.volume.isOutdated[local] && !faultpoint.IsActive("acknowledge-before-close")
 }
 
 // resolveReports acknowledges op, once the reports that it has made obsolete are resolved.
@@ -281,7 +287,9 @@ func (v *Volume) listExtents(t *task.Task, op *operation) {
 	// A block that is copied from the peer while the map is made may be neither in the map nor uncompared afterwards.
 	data := v.collectUncompared(op.header.Blocks)
 	dataMap, err := v.mapLocal(t, op.header.Blocks)
-	if err != nil {
+	if err != nil && v.isOutdated[local] {
+		dataMap = datamap.Map{End: op.header.Blocks.First}
+	} else if err != nil {
 		v.complete(op, block.ErrIO)
 		return
 	}

@@ -28,7 +28,7 @@ func (op *operation) isMirroredZeroing() bool { return op.header.Type == wire.Ze
 
 // completeFUA acknowledges op after a flush, so that its record is durably closed on each node.
 func (v *Volume) completeFUA(op *operation) {
-	v.flushAfter(op, false, func(err error) {
+	v.flushAfter(op, !op.isFUA, func(err error) {
 		op.err = err
 		v.resolveReports(op)
 	})

@@ -116,23 +116,26 @@ func (c *caller) awaitCall(t *task.Task, call *peerCall, header *wire.Header) ([
 		return nil, errLinkLost
 	case call.status == wire.StatusOK:
 		return call.reply, nil
-	case header.Type == wire.Advance:
-		c.failPeer(call.status)
+	case header.Type == wire.Advance || header.Type == wire.Flush:
+		c.fail(convertStatus(call.status))
 		return nil, errLinkLost
-	case call.status == wire.StatusNoSpace:
-		return nil, fmt.Errorf("%w: the peer has %w", ErrPeerFailure, block.ErrNoSpace)
-	case header.Flags&wire.Repair != 0:
-		return nil, fmt.Errorf("%w, with status %d", ErrPeerFailure, call.status)
+	case call.status == wire.StatusNoSpace || header.Flags&wire.Repair != 0:
+		return nil, convertStatus(call.status)
 	}
 	return nil, fmt.Errorf("%w on the peer, for blocks %d to %d", block.ErrIO, header.Blocks.First, header.Blocks.End())
 }
 
-func (c *caller) failPeer(status uint64) {
-	if status == wire.StatusNoSpace {
-		c.fail(fmt.Errorf("%w: the peer has %w", ErrPeerFailure, block.ErrNoSpace))
-		return
+// convertStatus returns the error for the status of a change.
+func convertStatus(status uint64) error {
+	switch status {
+	case wire.StatusOK:
+		return nil
+	case wire.StatusNoSpace:
+		return fmt.Errorf("%w: the peer has %w", ErrPeerFailure, block.ErrNoSpace)
+	case wire.StatusImageError:
+		return fmt.Errorf("%w: %w", ErrPeerFailure, errPeerImage)
 	}
-	c.fail(fmt.Errorf("%w, with status %d", ErrPeerFailure, status))
+	return fmt.Errorf("%w, with status %d", ErrPeerFailure, status)
 }
 
 func (c *caller) hasWrites() bool {

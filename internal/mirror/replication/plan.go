@@ -146,7 +146,7 @@ func (r *reconciliation) planBlock(index int) plan {
 // planOpenBlock applies table B.
 func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	listed := b.sides
-	if len(listed) > 1 && (r.roles[listed[1]] != recovery.PeerListed || r.volume.policy.IsSoleAuthority) {
+	if len(listed) > 1 && (r.roles[listed[1]] != recovery.PeerListed && !r.wasListedFor(b) || r.volume.policy.IsSoleAuthority) {
 		listed = listed[:1]
 	}
 	var input recovery.OpenBlock
@@ -190,6 +190,8 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	}
 	if decision.Action == recovery.AcceptTorn {
 		p.cause, p.keepsOverwritten = divergence.Unverified, p.needsCopy && len(listed) > 1 && !b.copies[target].IsUnreadable
+	} else if r.volume.isOutdated[target] && b.copies[target].IsUnreadable {
+		return p, decision.Sum
 	} else if p.needsCopy && len(listed) > 1 && (isClosed || b.copies[target].IsUnreadable) {
 		p.noteDamage(b, target) // A record is closed only once both nodes have the write.
 	} else if found := &b.copies[target]; p.needsCopy && len(listed) > 1 {
@@ -218,7 +220,8 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 	// The dirty sets keep a compared block until the next SaveProgress.
 	isNoSource, followsPromotion := input.PeerRole == recovery.PeerNoSource, r.volume.comparison.followsPromotion
 	isExplained := other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty")
-	if isNoSource { // Its own dirty set has every block, and explains none.
+	isExplained = isExplained || other.IsDirty && r.volume.isOutdated[authority.getOpposite()] // It has failed a write.
+	if isNoSource {                                                                            // Its own dirty set has every block, and explains none.
 		isExplained = r.isFullCopyExpected(other)
 	}
 	input.IsDirty = isUnsynced && (own.IsDirty || isExplained || other.IsDirty && !isNoSource)

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/fifo"
@@ -80,7 +78,7 @@ func (p *primary) startWaiting() {
 		return
 	}
 	p.isStarting = true
-	for p.waiting.Len() > 0 && !p.isRestarting && !p.isPreparing {
+	for p.waiting.Len() > 0 && !p.isRestarting && !p.isPreparing && !p.volume.isChangingCondition() {
 		v, op := p.volume, p.waiting.Peek()
 		if v.isAborted(op) {
 			v.complete(p.waiting.Pop(), v.getRefusal())
@@ -111,7 +109,7 @@ func (p *primary) startWaiting() {
 func (p *primary) isFlushed() bool {
 	v := p.volume
 	isCovered := p.flushedCount == p.unloggedCount || faultpoint.IsActive("flush-skips-unlogged-write")
-	return isCovered && v.caller != nil && !v.policy.IsSoleAuthority && v.hasLease()
+	return isCovered && v.caller != nil && v.hasTwoListedCopies() && v.hasLease()
 }
 
 // needsDecision reports that the record of op would hide an open one. An earlier attempt of op has the same content, so it may.
@@ -153,7 +151,7 @@ func (p *primary) prepareWaiting(t *task.Task) {
 }
 
 func convertError(err error) error {
-	if errors.Is(err, unix.ENOSPC) {
+	if IsNoSpace(err) {
 		return block.ErrNoSpace
 	}
 	return block.ErrIO
@@ -177,7 +175,7 @@ func (p *primary) startAttempt(op *operation) {
 		op.header.Position = v.reservePosition()
 		op.write.Record = replica.Record{Position: op.header.Position, Blocks: op.header.Blocks, Sums: op.getSums()}
 		op.write.Data, op.write.KeepAllocated = op.data, op.header.Flags&wire.KeepAllocated != 0
-		op.write.MayLog = op.isMirrored && !v.policy.IsSoleAuthority || faultpoint.IsActive("sole-node-logs-payloads")
+		op.write.MayLog = op.isMirrored && v.hasTwoListedCopies() || faultpoint.IsActive("sole-node-logs-payloads")
 		v.Replica.Append(&op.write)
 		op.write.Apply()
 	}
@@ -207,7 +205,9 @@ func (p *primary) advance(op *operation) {
 	switch {
 	case p.isRestarting || !v.isWritable() || !op.call.isDone || op.step == stepWriting || op.step == stepSyncing:
 	case op.localErr != nil || op.call.status != wire.StatusOK:
-		p.resolveFailure(op)
+		if !p.resolveImageFailure(op) {
+			p.resolveFailure(op)
+		}
 	case op.step == stepWritten:
 		p.closeRecord(op)
 	// A listed peer that has completed the write cannot have taken over. An excluded one proves nothing.
@@ -232,7 +232,13 @@ func (p *primary) closeRecord(op *operation) {
 			v.markCompared(op.header.Blocks, false)
 		}
 	}
-	if v.policy.IsSoleAuthority && !faultpoint.IsActive("acknowledge-before-close") {
+	p.awaitClose(op)
+}
+
+// awaitClose makes the close entry of op durable first if only this copy counts. Damage could otherwise pass as a tear.
+func (p *primary) awaitClose(op *operation) {
+	v := p.volume
+	if (v.policy.IsSoleAuthority || v.isOutdated[remote]) && !faultpoint.IsActive("acknowledge-before-close") {
 		p.startSync(op)
 	} else {
 		op.step = stepClosed
@@ -242,11 +248,11 @@ func (p *primary) closeRecord(op *operation) {
 
 // resolveFailure decides the result of an attempt that has failed on either node.
 func (p *primary) resolveFailure(op *operation) {
-	v, peerStatus := p.volume, op.call.status
+	v := p.volume
 	switch {
 	case op.localErr == nil:
-		v.caller.failPeer(peerStatus) // The request completes on this node alone, once the peer is excluded.
-	case v.policy.IsSoleAuthority || op.step == stepWritten && errors.Is(op.localErr, unix.ENOSPC) && peerStatus == wire.StatusNoSpace:
+		v.caller.fail(convertStatus(op.call.status)) // The request completes on this node alone, once the peer is excluded.
+	case v.policy.IsSoleAuthority:
 		if op.step == stepWritten {
 			v.abandonRecord(op)
 		}

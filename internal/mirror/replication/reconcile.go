@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
@@ -13,6 +11,7 @@ import (
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/replica"
 )
@@ -118,8 +117,8 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.examine(t, memory); err != nil {
 		return Outcome{}, err
 	}
-	if r.caller != nil && slices.ContainsFunc(r.copies[local], func(found replica.Copy) bool { return found.MayBeVolatile }) {
-		_ = v.handleDiskError(errors.New("the image cannot be synced"))
+	if err := r.skipFailedImage(t); err != nil {
+		return Outcome{}, err
 	}
 	if err := r.checkOrigin(); err != nil {
 		return Outcome{}, err
@@ -141,7 +140,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if !job.DryRun {
 		v.report(r.outcome.Reports)
 	}
-	return r.outcome, err
+	return r.outcome, v.confineImageFailure(err)
 }
 
 func (r *reconciliation) executeRuns(t *task.Task, runs []plannedRun) (err error) {
@@ -249,6 +248,11 @@ func (r *reconciliation) executePlan(t *task.Task, run plannedRun) (hasContent, 
 	if isLinkError(err) {
 		return false, false, err
 	}
+	if r.outdatesFailedImage(t, run, err) {
+		r.addReport(run, false)
+		err = r.settleCurrentReplica(t, run)
+		return hasContent && err == nil, false, err
+	}
 	r.outcome.hasFailedFetch = r.outcome.hasFailedFetch || errors.Is(err, errRetry)
 	if errors.Is(err, errRetry) && run.isUnsynced && r.job.Chosen == nil {
 		return false, false, nil
@@ -276,13 +280,13 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 	switch isLocalFailure := errors.Is(err, errLocalWrite); {
 	case r.job.Chosen != nil:
 		return err
-	case run.isOpen && !r.job.isForGuest && r.roles == [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed} && isNoSpace(err):
-		// Both nodes have the record, so either can decide it alone. After an outage, neither could until the resync has ended.
+	case r.mayAwaitSpace(run, err):
 		r.deferBlocks(run.blocks)
 		return nil
 	case !run.isUnsynced:
 		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", run.blocks.First, "error", err)
 		return nil
+	case isImageFailure(err) && v.hasOutdatedReplica():
 	case isLocalFailure && !v.policy.IsSoleAuthority:
 		v.failDisk(err)
 	case isLocalFailure && run.needsCopy && !run.isOpen && r.getAuthority() == local:
@@ -296,6 +300,11 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 		return nil
 	}
 	return err
+}
+
+// mayAwaitSpace reports that run may keep its record open on a full disk. Both nodes have it, so either can decide it alone.
+func (r *reconciliation) mayAwaitSpace(run plannedRun, err error) bool {
+	return run.isOpen && !r.job.isForGuest && r.roles == [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed} && IsNoSpace(err)
 }
 
 // finishComparison follows the execution of run.
@@ -324,8 +333,9 @@ func (r *reconciliation) deferBlocks(blocks rangeset.Range) {
 	}
 }
 
-func isNoSpace(err error) bool {
-	return errors.Is(err, unix.ENOSPC) || errors.Is(err, block.ErrNoSpace)
+// IsNoSpace reports that err, of either node, means a full disk.
+func IsNoSpace(err error) bool {
+	return store.IsNoSpace(err) || errors.Is(err, block.ErrNoSpace)
 }
 
 // storeProvisionalReports precedes the repairs, which erase the evidence. If one is interrupted, its range is checked again.

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/fifo"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/wire"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/replica"
 )
 
@@ -144,13 +143,22 @@ func (s *secondary) startRequest(f *frame) {
 	case wire.Flush:
 		if request := s.newRequest(f); faultpoint.IsActive("skip-peer-sync") {
 			request.onSynced(nil)
+		} else if header.Position != 0 {
+			own.NotePeerPosition(header.Position)
+			s.volume.Go(func(t *task.Task) { request.onSynced(own.Advance(t, own.GetPosition())) })
 		} else {
 			own.Sync(request.onSynced)
 		}
 	case wire.Advance:
 		request := s.newRequest(f)
 		own.SetAttachment(header.Position, f.attachment)
-		s.volume.Go(func(t *task.Task) { request.onSynced(own.Advance(t, header.Position)) })
+		s.volume.Go(func(t *task.Task) {
+			err := own.Advance(t, header.Position)
+			if err == nil && header.Argument != 0 {
+				err = s.handleOutdated(t, header.Argument)
+			}
+			request.onSynced(err)
+		})
 	default:
 		s.startScan(s.newRequest(f))
 	}
@@ -190,13 +198,15 @@ func (s *secondary) applyWrite(request *peerRequest) {
 			header.Sequence = 0
 		}
 		request.write.Data, request.write.KeepAllocated = request.getPayload(), header.Flags&wire.KeepAllocated != 0
-		request.write.MayLog = true
+		request.write.MayLog = !s.volume.hasOutdatedReplica()
 		request.write.Apply()
 	}
 }
 
 func (s *secondary) handleWritten(request *peerRequest, err error) {
-	if err != nil {
+	if s.volume.isOutdated[local] && isImageFailure(err) {
+		s.volume.Replica.CloseMissed(request.header.Position)
+	} else if err != nil {
 		s.volume.Replica.Abandon(request.header.Position)
 	}
 	if errors.Is(err, replica.ErrCancelled) {
@@ -209,9 +219,9 @@ func (s *secondary) handleWritten(request *peerRequest, err error) {
 	s.reply(request, nil, s.checkDiskError(err))
 }
 
-// checkDiskError returns err, and gives up the disk unless that is only full. The primary decides what follows from that.
+// checkDiskError returns err, and gives up the disk unless only the image has failed, or is full. The primary decides what follows from that.
 func (s *secondary) checkDiskError(err error) error {
-	if err != nil && !errors.Is(err, unix.ENOSPC) {
+	if err != nil && !isImageFailure(err) {
 		s.volume.failDisk(err)
 	}
 	return err
@@ -248,8 +258,10 @@ func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanM
 // reply does not retain payload.
 func (s *secondary) reply(request *peerRequest, payload []byte, err error) {
 	header := wire.Header{Type: wire.Done, Sequence: request.header.Sequence}
-	if errors.Is(err, unix.ENOSPC) {
+	if store.IsNoSpace(err) {
 		header.Argument, payload = wire.StatusNoSpace, nil
+	} else if replica.IsImageError(err) {
+		header.Argument, payload = wire.StatusImageError, nil
 	} else if err != nil {
 		header.Argument, payload = wire.StatusIOError, nil
 	} else if request.header.Type == wire.Write && !request.isRepair() && request.write.IsLogged() {

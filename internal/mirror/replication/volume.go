@@ -25,7 +25,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
@@ -109,6 +108,8 @@ type Policy struct {
 	IsDeposed bool
 	// RequiresPeer forbids writes without a link even where membership allows them.
 	RequiresPeer bool
+	// HasLostPeer is Refusing for an outdated replica, which cannot serve alone.
+	HasLostPeer bool
 	// PublishesFlushes makes a flush or a FUA write wait until the witness holds the log's position.
 	PublishesFlushes bool
 }
@@ -147,6 +148,7 @@ type Volume struct {
 	peerExpectedUntil time.Duration
 
 	comparison comparison
+	outdating
 	// hasOwnSeries means that the volume has taken a position without a link since its latest connection.
 	hasOwnSeries bool
 	// hasInheritedRecords means that no flush has decided the open records since the start or the latest connection.
@@ -180,7 +182,6 @@ func New(shared *Shared, scheduler *task.Scheduler, id uint64, name string, path
 	}
 	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
 	v.sendOrder.Start, v.locks.Grant = (*operation).enterSendOrder, func(owner *lockOwner) { owner.onGrant() }
-	v.Replica.OnWriteBackError = v.handleWriteBackError
 	v.primary.volume, v.hasInheritedRecords = v, true
 	return v
 }
@@ -196,6 +197,7 @@ func (v *Volume) Close(t *task.Task) error {
 
 // SetPolicy applies a change of the node's membership.
 func (v *Volume) SetPolicy(policy Policy) {
+	policy.Refusing = policy.Refusing || policy.HasLostPeer && v.IsOutdated()
 	startsRefusing := policy.Refusing && !v.policy.Refusing
 	v.policy = policy
 	if policy.IsStandalone {
@@ -210,7 +212,7 @@ func (v *Volume) SetPolicy(policy Policy) {
 
 // ClassifyDiskError returns an error with the text of err. It matches only ErrDiskFull, and only if err means that.
 func ClassifyDiskError(err error) error {
-	if errors.Is(err, unix.ENOSPC) || errors.Is(err, ErrDiskFull) {
+	if store.IsNoSpace(err) || errors.Is(err, ErrDiskFull) {
 		return ErrDiskFull
 	}
 	return errors.New(err.Error())
@@ -222,13 +224,6 @@ func (v *Volume) failDisk(err error) {
 	if v.failure == nil || errors.Is(v.failure, ErrDiskFull) && !errors.Is(cause, ErrDiskFull) {
 		v.failure = fmt.Errorf("volume %s: %w", v.name, cause)
 		v.shared.OnDiskFailure(v.failure)
-	}
-}
-
-// handleWriteBackError leaves a full disk to the next write, which takes the base path and fails on it too.
-func (v *Volume) handleWriteBackError(err error) {
-	if !isNoSpace(err) {
-		_ = v.handleDiskError(err)
 	}
 }
 

@@ -35,8 +35,8 @@ type descriptor struct {
 	zeroMutex sync.Mutex
 	// onScanError is nil until SetScanErrorHandler.
 	onScanError func(offset int64, err error)
-	// wasFull is shared by the files of a Disk. It means that retries have ended with ENOSPC.
-	wasFull *atomic.Bool
+	// shortage is the latest one of any file of the Disk, or nil.
+	shortage *atomic.Pointer[shortage]
 	// punchReserve is nil except on the XFS that holds the reserve.
 	punchReserve *reserve
 }
@@ -45,25 +45,12 @@ type descriptor struct {
 func (d *descriptor) perform(op *Op) error {
 	for {
 		err := d.dispatch(op)
-		if errors.Is(err, unix.ENOSPC) && d.isStillFull() {
+		if IsNoSpace(err) && d.isStillFull() {
 			return errStillFull
 		} else if !errors.Is(err, unix.EINTR) {
 			return err
 		}
 	}
-}
-
-// errStillFull is an ENOSPC that is not retried, so that a full disk stalls the guests once, and not in each attempt to rejoin.
-var errStillFull = fmt.Errorf("%w", unix.ENOSPC)
-
-// isStillFull reports that retries have failed before, and that no space has appeared since.
-func (d *descriptor) isStillFull() bool {
-	const minFreeBytes = 64 << 20
-	var fileSystem unix.Statfs_t
-	if !d.wasFull.Load() {
-		return false
-	}
-	return d.medium == blockDevice || unix.Fstatfs(d.fd, &fileSystem) != nil || int64(fileSystem.Bavail)*fileSystem.Bsize < minFreeBytes
 }
 
 func (d *descriptor) dispatch(op *Op) error {

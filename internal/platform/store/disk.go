@@ -34,9 +34,9 @@ type Disk struct {
 	context *aioContext
 	queues  map[*eventloop.Loop]*aioQueue
 
-	reserve reserve
-	spare   spareFile
-	wasFull atomic.Bool
+	reserve  reserve
+	spare    spareFile
+	shortage atomic.Pointer[shortage]
 
 	// ControlLoop is an executor that must never block. Its files use threads, because io_submit waits on a frozen file system.
 	ControlLoop eventloop.Executor
@@ -99,7 +99,7 @@ func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File
 	if medium != memoryFile && executor != d.ControlLoop {
 		queue = d.getQueue(executor.(*eventloop.Loop))
 	}
-	opened := &descriptor{fd: fd, medium: medium, zeros: d.zeros, wasFull: &d.wasFull, overwrites: newOverwriteDetector(fd, medium)}
+	opened := &descriptor{fd: fd, medium: medium, zeros: d.zeros, shortage: &d.shortage, overwrites: newOverwriteDetector(fd, medium)}
 	if opened.overwrites != nil && d.reserve.sharesFileSystem(fd) {
 		opened.punchReserve = &d.reserve
 	}
@@ -169,7 +169,7 @@ func replaceFile(path string, content []byte) error {
 		return err
 	}
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
-	if errors.Is(err, unix.ENOSPC) {
+	if IsNoSpace(err) {
 		return fmt.Errorf("%w: %w", errNoInode, err)
 	} else if err != nil {
 		return err

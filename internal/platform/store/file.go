@@ -158,7 +158,7 @@ func (r *request) onAIODone() {
 	case errno == unix.EOPNOTSUPP:
 		r.file.queue = nil // The file system lacks RWF_NOWAIT.
 		r.startBlocking()
-	case r.isRefused || errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.ENOSPC:
+	case r.isRefused || errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR || IsNoSpace(errno):
 		r.startBlocking()
 	default:
 		r.complete(errno)
@@ -178,6 +178,9 @@ func (r *request) startBlocking() {
 
 func (r *request) perform() {
 	r.err = r.file.descriptor.perform(r.op)
+	if d := r.file.descriptor; r.totalRetryDelay >= noSpaceTimeout && IsNoSpace(r.err) {
+		d.shortage.Store(&shortage{time: time.Now(), isHidden: d.hasFreeSpace()})
+	}
 	r.isDurable = r.err == nil && r.op.Kind == Write && r.op.IsDurable
 }
 
@@ -192,7 +195,7 @@ func (r *request) onBlockingDone() {
 
 // onResult handles the result of perform.
 func (r *request) onResult() {
-	if !errors.Is(r.err, unix.ENOSPC) || r.op.Kind == Sync || !r.scheduleRetry() {
+	if !IsNoSpace(r.err) || r.op.Kind == Sync || !r.scheduleRetry() {
 		r.complete(r.err)
 	}
 }
@@ -201,7 +204,6 @@ func (r *request) onResult() {
 // while its free blocks are preallocated to other parts of sparse files.
 func (r *request) scheduleRetry() bool {
 	if r.totalRetryDelay >= noSpaceTimeout || errors.Is(r.err, errStillFull) {
-		r.file.descriptor.wasFull.Store(true)
 		return false
 	}
 	delay := min(max(r.totalRetryDelay, minRetryDelay), maxRetryDelay)

@@ -52,7 +52,7 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 		return err
 	}
 	file, err := os.OpenFile(filepath.Join(directory, reserveName), os.O_RDWR|os.O_CREATE, fileMode)
-	if errors.Is(err, unix.ENOSPC) {
+	if IsNoSpace(err) {
 		return nil // A node must start on a full file system, in order to delete a volume.
 	} else if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (r *reserve) retryWithSpace(contentSize int64, isPunch bool, replace func()
 		minSize = r.replacementSize
 	}
 	err := fullErr
-	for errors.Is(err, unix.ENOSPC) && r.size > minSize {
+	for IsNoSpace(err) && r.size > minSize {
 		size := max(minSize, r.size-contentSize-reserveSlack)
 		// A journaling file system reuses freed blocks only after a commit.
 		if releaseErr := errors.Join(r.file.Truncate(size), r.file.Sync()); releaseErr != nil {

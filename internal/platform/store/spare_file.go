@@ -21,7 +21,7 @@ type spareFile struct {
 
 func (s *spareFile) create(directory string) error {
 	s.path = filepath.Join(directory, "spare")
-	if err := createFile(s.path); err != nil && !errors.Is(err, unix.ENOSPC) { // A node must start on a full file system.
+	if err := createFile(s.path); err != nil && !IsNoSpace(err) { // A node must start on a full file system.
 		return err
 	}
 	return nil

@@ -58,8 +58,11 @@ func (s *syncer) onDone() {
 	var err error
 	if cause := cmp.Or(s.op.Err, s.writeErr); cause != nil {
 		s.isClean, s.writeErr = false, nil
-		// The cause is not wrapped, because callers treat ENOSPC as recoverable.
-		err = fmt.Errorf("%w: fdatasync failed: %s", unix.EIO, errors.Unwrap(cause).Error())
+		err = unix.EIO
+		if IsNoSpace(cause) {
+			err = errSyncWithoutSpace
+		}
+		err = fmt.Errorf("%w: fdatasync failed: %s", err, errors.Unwrap(cause).Error())
 		for r := s.waiting.pop(); r != nil; r = s.waiting.pop() {
 			s.running.push(r)
 		}

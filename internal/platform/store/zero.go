@@ -91,10 +91,10 @@ func (d *descriptor) discard(op *Op) error {
 		if isSupported && (!op.KeepAllocated || d.canReallocate()) {
 			zeroRange := func() error { return unix.Fallocate(d.fd, mode|unix.FALLOC_FL_KEEP_SIZE, offset, length) }
 			err := zeroRange()
-			if errors.Is(err, unix.ENOSPC) && !op.KeepAllocated && d.punchReserve != nil {
+			if IsNoSpace(err) && !op.KeepAllocated && d.punchReserve != nil {
 				err = d.punchReserve.retryWithSpace(0, true, zeroRange, err) // XFS needs a few free blocks to punch a hole.
 			}
-			if isSupported = !errors.Is(err, unix.EOPNOTSUPP) && !errors.Is(err, unix.ENOSPC); isSupported {
+			if isSupported = !errors.Is(err, unix.EOPNOTSUPP) && !IsNoSpace(err); isSupported {
 				return err
 			}
 		}

@@ -91,6 +91,10 @@ func (r *Replica) closeBlocks(record Record, flags entryFlags) {
 }
 
 func (r *Replica) storeResult(record Record, flags entryFlags) {
+	if flags&flagMissed != 0 {
+		r.state.Dirty.Add(record.Blocks)
+		return
+	}
 	r.storeSums(record)
 	if newest := &r.state.NewestWrites; len(record.Sums) > 0 {
 		newest[record.Position%Position(len(newest))] = uint32(record.Blocks.First + 1)

@@ -52,6 +52,9 @@ func rejectsPayloads(condition volumestate.Condition) bool {
 // applyCondition changes only the memory. A further defect does not hide a worse one.
 func (r *Replica) applyCondition(condition volumestate.Condition) {
 	previous := r.state.Condition
+	if condition == volumestate.Outdated && previous == volumestate.ImageReplaced {
+		condition = previous
+	}
 	if condition != volumestate.Current && (previous == volumestate.NeverCopied || previous == volumestate.RolledBack && condition != volumestate.NeverCopied) {
 		condition = previous
 	}
@@ -97,7 +100,7 @@ type Evidence struct {
 func (r *Replica) GetEvidence() Evidence {
 	isInUse := r.state.Condition == volumestate.Current && r.state.Stage == volumestate.Finished
 	// A converted replica may be dirty although it has not served alone.
-	hasServedAlone := isInUse && !r.state.Dirty.IsEmpty() && r.position >= seriesGap
+	hasServedAlone := isInUse && !r.state.Dirty.IsEmpty() && r.position >= seriesGap && !r.state.IsPeerOutdated
 	return Evidence{Condition: r.state.Condition, Position: r.getSharedPosition(), HasServedAlone: hasServedAlone}
 }
 

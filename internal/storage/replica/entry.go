@@ -37,10 +37,12 @@ const (
 	flagDirty
 	// flagBad marks a settlement of blocks without a good copy.
 	flagBad
+	// flagMissed marks the close of a write that the image has failed.
+	flagMissed
 )
 
 var allowedFlags = map[entryKind]entryFlags{
-	kindRecord: flagAdopted, kindClose: flagDirty, kindSettlement: flagDirty | flagBad,
+	kindRecord: flagAdopted, kindClose: flagDirty | flagMissed, kindSettlement: flagDirty | flagBad,
 	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindOwnSeries: 0, kindSharedSeries: 0,
 	kindAttachment: 0, kindPayload: 0, kindRelease: 0,
 }

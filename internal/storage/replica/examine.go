@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
+	"twindisk/internal/storage/volumestate"
 )
 
 // Copy describes one replica's copy of one block.
@@ -25,7 +26,7 @@ type Copy struct {
 	OpenSum      checksum.Sum
 	// IsAdopted means that the open record is from the peer's log.
 	IsAdopted bool
-	// MayBeVolatile means that the block has an open record, and that the image could not be synced.
+	// MayBeVolatile means that the image could not be synced, and that the block has an open record or the replica is Outdated.
 	MayBeVolatile                bool
 	IsUnreadable, IsBad, IsDirty bool
 }
@@ -51,6 +52,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	for offset := range copies {
 		found, index := &copies[offset], blocks.First+int64(offset)
 		found.Stored, found.IsBad, found.IsDirty = stored[offset], r.state.Bad.Contains(index), r.state.Dirty.Contains(index)
+		found.MayBeVolatile = syncErr != nil && r.state.Condition == volumestate.Outdated
 		if found.IsBad && found.Stored == checksum.Unknown {
 			found.Stored = checksum.Lost // The table cannot store that value.
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -31,6 +32,7 @@ type Image struct {
 	file      store.File
 	// offlineCause is why file is an offlineFile.
 	offlineCause error
+	latestError  atomic.Pointer[ImageError]
 	// needsSync means that a read may return content that is not durable, which an earlier process or a failed write has left.
 	needsSync bool
 	// syncLock orders the syncs, so that each sees the failures of the earlier ones in syncFailureCount.
@@ -41,16 +43,21 @@ type Image struct {
 	allocation       allocation
 }
 
-// Open opens the image. Only with create may it be missing.
+// Open opens the image, which may be offline. Only with create may it be missing.
 func (i *Image) Open(t *task.Task, create bool) error {
+	var file store.File
 	err := t.Offload(func() (err error) {
-		i.file, err = i.store.options.Files.Open(i.Path, create, i.scheduler.Executor)
+		file, err = i.store.options.Files.Open(i.Path, create, i.scheduler.Executor)
 		return err
 	})
 	if err != nil {
-		i.file = nil
 		return err
 	}
+	if i.payloads.nodeUsedCount == nil { // They have taken no share while the image was offline.
+		i.payloads.nodeUsedCount = &i.store.payloadCount
+		i.payloads.nodeUsedCount.Add(i.payloads.usedCount)
+	}
+	i.file, i.offlineCause = file, nil
 	i.needsSync = !faultpoint.IsActive("no-sync-at-start")
 	store.SetScanErrorHandler(i.file, func(offset int64, err error) {
 		i.store.ReadErrors.Add(1)
@@ -61,9 +68,6 @@ func (i *Image) Open(t *task.Task, create bool) error {
 
 // SetOffline replaces Open for an image that is missing or not the recorded one. Every operation then fails with cause.
 func (i *Image) SetOffline(cause error) { i.file, i.offlineCause = offlineFile{i}, cause }
-
-// GetOfflineCause returns the argument of SetOffline, or nil. Any goroutine may call it once the replica is open.
-func (i *Image) GetOfflineCause() error { return i.offlineCause }
 
 type offlineFile struct{ image *Image }
 
@@ -107,10 +111,15 @@ func (i *Image) prepareWrite(op *store.Op, blocks rangeset.Range, data []byte) {
 	op.IsDurable = !faultpoint.IsActive("image-write-not-durable")
 }
 
-// noteFailedWrite returns err, which may be nil.
+// noteFailedWrite returns err as an ImageError, unless it is nil.
 func (i *Image) noteFailedWrite(err error) error {
-	i.needsSync = i.needsSync || err != nil
-	return i.store.countDiskError(i.Path, err)
+	if err == nil {
+		return nil
+	}
+	failure := &ImageError{Cause: i.store.countDiskError(i.Path, err), Time: i.scheduler.Now()}
+	i.needsSync = true
+	i.latestError.Store(failure)
+	return failure
 }
 
 func (i *Image) zeroDurably(t *task.Task, blocks rangeset.Range, keepAllocated bool) error {
@@ -155,7 +164,7 @@ func (i *Image) SyncUnconfirmed(t *task.Task) error {
 	if !i.needsSync {
 		return nil
 	}
-	return i.store.countDiskError(i.Path, i.sync(t))
+	return i.noteFailedWrite(i.sync(t))
 }
 
 // extend durably grows the image to blockCount blocks. With erase, the blocks from firstAdded read as zeros afterwards.

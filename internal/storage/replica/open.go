@@ -144,6 +144,7 @@ func (r *Replica) replayState(t *task.Task) (loss, err error) {
 	r.position = Position(r.state.Position)
 	r.peerPosition.Store(r.state.PeerPosition)
 	r.condition.Store(uint32(r.state.Condition))
+	r.isPeerOutdated.Store(r.state.IsPeerOutdated)
 	if err := r.applyUnclosed(r.state.Records); err != nil {
 		return nil, err
 	}
@@ -197,7 +198,9 @@ func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
 		return nil
 	}
 	added := rangeset.Between(storedCount, max(blockCount, storedCount))
-	if _, err := r.Image.extend(t, added.First, blockCount, erase); err != nil {
+	if r.Image.offlineCause != nil {
+		r.state.Dirty.Add(added) // If it returns too short, it counts as replaced.
+	} else if _, err := r.Image.extend(t, added.First, blockCount, erase); err != nil {
 		return err
 	}
 	if !erase {

@@ -192,13 +192,12 @@ func TestReplayDoesNotUndoLaterChange(t *testing.T) {
 
 func TestFailedWriteBackKeepsPayloadAndIsRetried(t *testing.T) {
 	for _, faults := range []world.DiskFaults{{WriteErrorRate: 1}, {SyncErrorRate: 1}} {
-		n, errorCount := newPayloadNode(t, 1), 0
-		n.replicas[0].OnWriteBackError = func(error) { errorCount++ }
+		n := newPayloadNode(t, 1)
 		faults.PathSuffix = firstImagePath
 		n.host.Disk.Faults = faults
 		n.logClosed(3, 2)
 		n.world.RunFor(time.Second)
-		require.Positive(t, errorCount)
+		require.NotNil(t, n.replicas[0].Image.GetLatestError())
 		n.runOnFirst(func(t *task.Task, r *Replica) error {
 			require.Error(n, executeWrite(t, r, &Write{MayLog: true}, getBlock(12), 2))
 			return nil

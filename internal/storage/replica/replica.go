@@ -61,8 +61,6 @@ func GetMaxMetadataBytes(sizeBytes int64) int64 {
 type Replica struct {
 	*task.Scheduler
 	Image Image
-	// OnWriteBackError receives each failure to copy payloads to the image. The replica keeps them, and tries again.
-	OnWriteBackError func(error)
 
 	store          *Store
 	volumeID       uint64
@@ -90,15 +88,16 @@ type Replica struct {
 	// hasLostState means that Open has found no state.
 	hasLostState   bool
 	checkpointLock task.Mutex
-	// condition is a copy of the state's, for other goroutines.
-	condition atomic.Uint32
+	// condition and isPeerOutdated are copies of the state's, for other goroutines.
+	condition      atomic.Uint32
+	isPeerOutdated atomic.Bool
 }
 
 // New returns a replica that is usable after Image.Open, and then Create or Open.
 func New(owner *Store, scheduler *task.Scheduler, volumeID uint64, paths Paths) *Replica {
 	r := &Replica{Scheduler: scheduler, store: owner, volumeID: volumeID, metadataPrefix: paths.MetadataPrefix}
 	r.Image.Path, r.Image.store, r.Image.scheduler = paths.Image, owner, scheduler
-	r.Image.payloads.nodeUsedCount, r.OnWriteBackError = &owner.payloadCount, func(error) {}
+	r.Image.payloads.nodeUsedCount = &owner.payloadCount
 	r.writer = owner.log.NewWriter(scheduler.Executor)
 	return r
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
@@ -389,7 +388,7 @@ func (s *Store) countDiskError(path string, err error) error {
 		return nil
 	}
 	s.DiskErrors.Add(1)
-	if errors.Is(err, unix.ENOSPC) {
+	if store.IsNoSpace(err) {
 		s.HasRunOutOfSpace.Store(true)
 	} else {
 		s.options.Logger.Error("disk error", "path", path, "error", err)

@@ -141,7 +141,6 @@ func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 	sortPayloads(list)
 	if w.err = image.changeDurably(t, func() error { return r.writeRuns(t, list) }); w.err != nil {
 		w.err = fmt.Errorf("write %d logged blocks back: %w", len(list), w.err)
-		r.OnWriteBackError(w.err)
 		if !faultpoint.IsActive("failed-write-back-drops-payloads") {
 			return w.err
 		}

@@ -69,6 +69,8 @@ type Attachment struct {
 // Header is the part of a state that has a constant size. It is stored as JSON, whole in every commit.
 type Header struct {
 	Condition Condition `json:"condition"`
+	// IsPeerOutdated means that the peer's replica is Outdated, although its node may be listed.
+	IsPeerOutdated bool `json:"is_peer_outdated,omitzero"`
 	// Position is the highest write position that the state covers, and PeerPosition the highest that the peer is
 	// known to hold.
 	Position     uint64 `json:"position"`

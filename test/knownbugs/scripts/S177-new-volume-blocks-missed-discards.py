@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""Both disks have 400 MiB. While b is stopped, a guest discards 200 MiB, and the operator creates a thick volume of 200 MiB.
+"""Both disks have 400 MiB. While b is stopped, its disk fills, a guest discards 200 MiB, and the operator creates a volume.
 
 Expected: b applies the discard, and the pair returns to in-sync, since the data fits. --control creates the volume after the rejoin.
 """
 from fault_directory import create_file_system_pair, describe_status
-from full_disk import get_allocated_mib
+from full_disk import fill_file_system, get_allocated_mib
 from pair_harness import BLOCK_SIZE, MIB, log_event, poll_until, record_violation, run_main, wait_until
 from scenario_helpers import IS_CONTROL, run_shell
 
@@ -23,6 +23,7 @@ def run_scenario():
     pair.create_volume(1024 * MIB)
     a.write_blocks("old", range(DISCARD_BYTES // BLOCK_SIZE))
     b.stop_process()
+    fill_file_system(b.data_directory)
     a.wait_degraded()
     handle = a.open_export()
     handle.trim(DISCARD_BYTES, 0)
@@ -33,7 +34,7 @@ def run_scenario():
         b.start_process()
         pair.wait_in_sync()
         commit_discard(b)
-    a.run_command("volume", "create", "second", "--size", DISCARD_BYTES)
+    a.run_command("volume", "create", "second", "--size", 8 * MIB)
     if not IS_CONTROL:
         b.start_process()
     log_event("the volume second exists, and b runs")
