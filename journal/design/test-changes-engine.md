@@ -26,3 +26,4 @@ A node's copy is now its image with its log replayed, and a small write reaches 
 | `wal.TestReadPayload` | Deleted with its function | A start keeps the unreleased payloads from its one pass over the log |
 | "only a payload has it" in `recovery`'s table, the model's rule `PayloadIsCopy` | Replaced by the rules `PayloadOutlastsRecord` and `ReleaseBeforeWrite` | Table B no longer knows payloads: readers see them |
 | The model's rule `ResyncEndsRecords` | The step stays, but can no longer be omitted in a search | Its counterexample was a payload that the comparison did not see. Up to 2 writes or 3 faults there is no other |
+| `TestBlockIsReadAgainAfterOneSlowFailure` | It takes the report from the announced ones, and not from the verify run's result | The image check that the mismatch starts repaired the block first in 2 of 8 seeds |

@@ -372,7 +372,9 @@ func TestBlockIsReadAgainAfterOneSlowFailure(t *testing.T) {
 				disk.Faults.ReadErrorRate = 0
 
 				c.Hosts[id.Peer()].Disk.DamageBlock(coldPath, faultyBlock)
-				requireBlockReport(c.runVerify().Divergences, faultyBlock, divergence.ChecksumMismatch, id.Peer(), true)
+				c.runVerify() // Its mismatch starts a check of the image, which may repair the block first.
+				c.RunFor(time.Second)
+				requireBlockReport(c.reports, faultyBlock, divergence.ChecksumMismatch, id.Peer(), true)
 				c.requireRecovery(divergence.ChecksumMismatch, divergence.ReadError)
 			})
 		})

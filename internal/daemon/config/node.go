@@ -108,6 +108,9 @@ type Node struct {
 	// ChecksumCacheSize is the memory for stored checksums: at least 1MiB. Lowering it adds disk I/O on a busy pair.
 	// The default is 128MiB up to 4 TB of volumes, and grows with them to at most 1GiB.
 	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
+	// LogDirectory is an existing directory for the log, such as one on a faster disk. The next start moves the log
+	// there, and leaves links in metadata/. Without the key, the log stays where it is.
+	LogDirectory string `toml:"log_directory,omitempty"`
 	// LogSize is the size of each of a new log's two files, from 256KiB to 64GiB.
 	// The default is 256MiB, or 1/32 of a smaller file system.
 	LogSize Size `toml:"log_size,omitzero"`
@@ -168,7 +171,7 @@ func LoadNode(path string) (*Node, error) {
 }
 
 func (n *Node) resolvePaths(directory string) {
-	resolve(directory, &n.DataDirectory, &n.RunDirectory, &n.SnapshotDirectory)
+	resolve(directory, &n.DataDirectory, &n.RunDirectory, &n.SnapshotDirectory, &n.LogDirectory)
 	resolveFiles(directory, &n.TLS)
 	if n.Witness.TLS == (pki.Files{}) {
 		n.Witness.TLS = n.TLS

@@ -47,6 +47,9 @@ func runWithoutDaemon(ctx context.Context, settings *config.Node, body func(*nod
 // convertStore follows claimDirectories. At the end of ctx it abandons the conversion, and the process must exit.
 func (n *node) convertStore(ctx context.Context, allowsUnresolved bool) (format uint32, err error) {
 	settings := n.config
+	if err := prepareLogFiles(settings); err != nil {
+		return 0, err
+	}
 	runDirectory, runErr := n.openRunDirectory()
 	loops, loopsErr := eventloop.NewGroup()
 	disk, diskErr := store.NewDisk()

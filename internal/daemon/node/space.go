@@ -106,7 +106,8 @@ func (m *spaceMonitor) fillStatus(status *admin.Status) {
 // chooseLogSize returns log_size. By default, the log's two files take at most a sixteenth of their file system.
 func chooseLogSize(settings *config.Node) int64 {
 	var fileSystem unix.Statfs_t
-	_ = unix.Statfs(settings.MetadataDirectory(), &fileSystem) // Without a size, as on ramfs, there is no limit.
+	directory := cmp.Or(settings.LogDirectory, settings.MetadataDirectory())
+	_ = unix.Statfs(directory, &fileSystem) // Without a size, as on ramfs, there is no limit.
 	limit := cmp.Or(int64(fileSystem.Blocks)*fileSystem.Bsize/32/block.Size*block.Size, replica.DefaultLogSize)
 	return cmp.Or(int64(settings.LogSize), min(max(limit, wal.MinSize), replica.DefaultLogSize))
 }
