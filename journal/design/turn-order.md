@@ -6,7 +6,7 @@
 
 ## Method
 
-Both nodes and the guests wrote a time stamp for each stage and each turn to a mapped file. Variants alternated within one run, every 30 to 150 ms. The commit *Add the scheduler's trial variants and their tracing* has the patches.
+Both nodes and the guests wrote a time stamp for each stage and each turn to a mapped file. Variants alternated within one run, every 30 to 150 ms. Commit 09ab97e2 has the patches of the first three series.
 The machines are otherwise idle 32-vCPU AMD EPYC (Zen 3) VMs with Linux 7.3, a fresh one for each series, with images on tmpfs. They differed by a quarter, so compare only within a table row.
 Latencies are in µs. A *slot p99* is a trimmed geometric mean of the slots' p99s, or in the first two series their median. Each figure is one run, and differences below 5% mean little. All of this preceded the payload path, unless it says otherwise.
 
@@ -45,6 +45,7 @@ A loop no longer waits for its previous worker while that is in another turn. A 
 | `peak-4k` at 100,000 writes/s on 200 volumes | 364, 644 | 338, 633 |
 | Quiet guests' p99 in `neighbor`; in `burst` | 494; 506 | 445; 470 |
 | `saturate`, in writes/s | 417,000 | 410,000 |
+| With the payload path: `peak`; `peak-4k`; private disks | 263, 733; 144, 401; 393, 1,060 | 227, 658; 128, 358; 355, 986 |
 | `peak-4k` with a first payload path, on a slow host; the same if its write-back does not yield | 184, 930 | 170, 453; 200, 605 |
 
 | Each step by itself, `peak` | p50 | Slot p99 |
@@ -57,7 +58,7 @@ A loop no longer waits for its previous worker while that is in another turn. A 
 | And lanes ahead of new requests | 183 | 533 |
 
 The wrong guess was that the order would shorten the tail as much as the median. A busy period is as long in any order.
-Submitting in the same turn took the slot p99 on private disks from 2,287 to 2,053, on a slow host. Sending three TLS records at a time, so that each send is one packet, took that of `peak` from 474 to 451, and from 504 to 500 over NBD.
+Submitting in the same turn took the slot p99 on private disks from 2,287 to 2,053, on a slow host. Sending three TLS records at a time, so that each send is one packet, took that of `peak` from 474 to 451, with payloads from 699 to 658, and over NBD from 504 to 500.
 
 ## What lost
 
@@ -74,7 +75,11 @@ Submitting in the same turn took the slot p99 on private disks from 2,287 to 2,0
 | Reno in place of BBR | 199, 619 | 204, 523 | Not repeated: the whole p99 rose, and `peak-4k` lost |
 | No prefetching of a volume's state, in four series | 194, 539; 349, 1,064; 178, 504; 247, 478 | 196, 565; 352, 1,100; 183, 517; 247, 524 | It still gains about 3%, though nothing in `peak-4k` on a calm host |
 | `PREFETCHW` in place of loads | 157, 474; 349, 1,064 | 162, 492; 315, 971 | Not repeatable |
+| Huge pages for the buffer pool, with payloads: tmpfs; private disks | 227, 658; 355, 986 | 229, 705; 355, 1,039 | Only the median of 256 KiB gains, by 5 to 7% |
+| No close frames at all, which bounds the gain of sending fewer | 227, 658 | 227, 659 | No gain |
 | Touching a payload's pages before the copy | 20.8 for 128 KiB | 20.1 | The copy is bound by one core's bandwidth |
+
+On private disks, `io_submit` takes a worker 16 to 28 µs, probably because it wakes the loop device's thread. A small write around the p99 there spends 1,010 µs between the secondary's header and its durable log, against 145 for the others.
 
 ## The group's mutex
 
