@@ -220,7 +220,8 @@ func (r *Registry) RemoveExitedClients() {
 
 func (r *Registry) buildReport() (report token.Report) {
 	r.RemoveExitedClients()
-	var vmNames []string
+	vmNames := make([]string, 0, len(r.clients))
+	report.Grants = slices.Grow(report.Grants, len(r.clients))
 	for _, c := range r.clients {
 		vmNames = append(vmNames, c.VMName)
 		for _, g := range c.Grants {

@@ -16,10 +16,13 @@ type nodeReport struct {
 }
 
 func (n *nodeReport) record(call Call) {
-	n.Report, n.grantsByVolume = call.Report, make(map[uint64][]ReportedGrant, len(call.Report.Grants))
-	for _, grant := range n.Grants {
-		n.grantsByVolume[grant.VolumeID] = append(n.grantsByVolume[grant.VolumeID], grant)
+	if n.grantsByVolume == nil || !slices.Equal(n.Grants, call.Report.Grants) { // Most heartbeats change nothing.
+		n.grantsByVolume = make(map[uint64][]ReportedGrant, len(call.Report.Grants))
+		for _, grant := range call.Report.Grants {
+			n.grantsByVolume[grant.VolumeID] = append(n.grantsByVolume[grant.VolumeID], grant)
+		}
 	}
+	n.Report = call.Report
 	if call.Op == Heartbeat {
 		n.heartbeatCount++
 	}
