@@ -42,23 +42,24 @@ func keepTimerPending() {
 // 4 KiB that they allocate in the first minutes, and in a virtual machine one of those can take a millisecond.
 func prefaultHeap() {
 	var previous []byte
+	var end uintptr // The last step may reuse collected memory, far below the others.
 	for cycleCount := countGCCycles(); countGCCycles() == cycleCount; {
 		step := make([]byte, hugePageSize)
-		adviseHeap(step, unix.MADV_HUGEPAGE)
+		end = max(end, getEndAddress(step))
+		adviseHeap(end, unix.MADV_HUGEPAGE)
 		// The last huge page of previous ends within step. Linux before 5.14 refuses the advice, which costs only latency.
 		_ = unix.Madvise(previous, unix.MADV_POPULATE_WRITE)
 		previous = step
 	}
 	// Otherwise khugepaged collapses a few more pages every 10 s, and blocks all threads meanwhile. Existing huge pages stay.
-	adviseHeap(previous, unix.MADV_COLLAPSE)
-	adviseHeap(previous, unix.MADV_NOHUGEPAGE)
+	adviseHeap(end, unix.MADV_COLLAPSE)
+	adviseHeap(end, unix.MADV_NOHUGEPAGE)
 }
 
-// adviseHeap covers the heap from the end of ballast to the end of last. With
+// adviseHeap covers the heap from the end of ballast to end. With
 // many volumes, huge pages save each request dozens of misses in the translation lookaside buffer.
-func adviseHeap(last []byte, advice uintptr) {
-	start, end := getEndAddress(ballast), getEndAddress(last)
-	if start < end {
+func adviseHeap(end, advice uintptr) {
+	if start := getEndAddress(ballast); start < end {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, advice) // A failure costs only latency.
 	}
 }
