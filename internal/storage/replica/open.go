@@ -39,7 +39,7 @@ func (r *Replica) Create(t *task.Task, layout Layout, condition volumestate.Cond
 			return err
 		}
 		if erase {
-			r.Image.allocation.mapped.Add(allBlocks)
+			r.Image.allocation.mapped.Add(r.GetBlocks())
 		} else {
 			r.forgetSums(r.GetBlocks(), condition == volumestate.RolledBack)
 		}
