@@ -42,9 +42,6 @@ linters:
             - twindisk/internal/base
             - twindisk/internal/platform
             - twindisk/internal/storage
-            # Exceptions. Remove each with its last import, and add none.
-            - twindisk/internal/control/admin
-            - twindisk/internal/control/membership
         mirror:
           files: ["**/internal/mirror/**", "!$test"]
           list-mode: lax

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/control/convert"
 	"twindisk/internal/daemon/node"
-	"twindisk/internal/storage/convert"
 )
 
 func newVolumeCompleteCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/control/convert"
 	"twindisk/internal/daemon/node"
-	"twindisk/internal/storage/convert"
 )
 
 // previousProgramPath is where the package keeps the release that it has replaced, relative to this program.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // damage is what happens to a file of a stopped node.

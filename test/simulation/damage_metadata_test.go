@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 

@@ -11,9 +11,9 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 	"twindisk/test/simulation/world"
 )
 

@@ -12,10 +12,10 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 const (

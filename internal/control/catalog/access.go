@@ -8,8 +8,8 @@ import (
 	"log/slog"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // CheckStoredImages returns an error for each image that this process could not open, among those of

@@ -23,9 +23,9 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 	replicas "twindisk/internal/storage/replica"
 	"twindisk/internal/storage/volumestate"
 )

@@ -7,7 +7,7 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/volumestate"
 )
 

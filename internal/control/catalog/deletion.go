@@ -13,7 +13,7 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // noImageToken is the removal token of a volume whose image is gone. No file has it.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/control/membership"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // Node b is promoted by mistake, and changes a volume that node a deletes in a lower term.

@@ -16,10 +16,10 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/control/peer/peertest"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 	replicas "twindisk/internal/storage/replica"
 	"twindisk/internal/storage/volumestate"
 	"twindisk/test/simulation/world"
@@ -287,7 +287,7 @@ func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 func (v *fakeVolume) GetHistory(*task.Task) replicas.History { return replicas.History{} }
 
 func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
-	return metadata.RunOp(t, v.file, op)
+	return store.RunOp(t, v.file, op)
 }
 
 func (v *fakeVolume) IsOffline() bool { return false }
@@ -297,9 +297,9 @@ func (v *fakeVolume) ReopenImage(*task.Task, bool) error { return nil }
 func (v *fakeVolume) IsIncomplete() bool { return v.isIncomplete }
 
 func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
-	err := metadata.RunOp(t, v.file, &store.Op{Kind: store.Extend, Length: size})
+	err := store.RunOp(t, v.file, &store.Op{Kind: store.Extend, Length: size})
 	if err == nil && isZeroed && size > v.size {
-		err = metadata.RunOp(t, v.file, &store.Op{Kind: store.Discard, Offset: v.size, Length: size - v.size})
+		err = store.RunOp(t, v.file, &store.Op{Kind: store.Discard, Offset: v.size, Length: size - v.size})
 	}
 	if err == nil {
 		v.size = size

@@ -14,8 +14,8 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // blankCheckStep is the size of one read of isBlank.
@@ -200,7 +200,7 @@ func (c *imageSet) readImage(t *task.Task, path string, read func(file store.Fil
 		return err
 	}
 	op := store.Op{Kind: store.GetSize}
-	err := metadata.RunOp(t, file, &op)
+	err := store.RunOp(t, file, &op)
 	if err == nil {
 		err = read(file, op.Offset)
 	}
@@ -210,7 +210,7 @@ func (c *imageSet) readImage(t *task.Task, path string, read func(file store.Fil
 // isBlank reports whether the image at path holds only zeros. It stops at the first other byte.
 func (c *imageSet) isBlank(t *task.Task, path string) (isBlank bool, err error) {
 	err = c.readImage(t, path, func(file store.File, size int64) (err error) {
-		runOp := func(t *task.Task, op *store.Op) error { return metadata.RunOp(t, file, op) }
+		runOp := func(t *task.Task, op *store.Op) error { return store.RunOp(t, file, op) }
 		c.watchRead(path, size, func(doneBytes *atomic.Int64) { isBlank, err = holdsOnlyZeros(t, runOp, 0, size, doneBytes) })
 		return err
 	})

@@ -7,8 +7,8 @@ import (
 	"io/fs"
 
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 )
 
 // Load reads the catalog file, and checks it against the superblock's reference, which is nil

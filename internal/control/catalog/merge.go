@@ -9,7 +9,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // replica is one node's input to a merge.

@@ -8,7 +8,7 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 	"twindisk/test/simulation/world"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"twindisk/internal/base/task"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // openParallelism bounds the volumes that are opened at once.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // This file keeps the node from taking bytes that belong to another volume's image or to the data directory.

@@ -10,7 +10,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // promoteA restarts node a as after a forced promotion. It has missed what serveAlone does on node b.

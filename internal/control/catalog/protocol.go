@@ -7,8 +7,8 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/storage/metadata"
 )
 
 // maxUnlockedApplyCount is how often one Merge lets commands change the catalog while an excluded peer applies it.

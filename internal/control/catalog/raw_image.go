@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/base/imageformat"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // checkRawImage fails if the file at path, which has size bytes, has the header of another format.
@@ -20,7 +19,7 @@ func checkRawImage(t *task.Task, path string, file store.File, size int64) error
 	head := store.Op{Kind: store.Read, Data: bufferpool.AllocateAligned(block.Size)}
 	tail := store.Op{Kind: store.Read, Offset: sampleOffset / block.Size * block.Size}
 	tail.Data = bufferpool.AllocateAligned(int(size-tail.Offset+block.Size-1) / block.Size * block.Size)
-	if err := cmp.Or(metadata.RunOp(t, file, &head), metadata.RunOp(t, file, &tail)); err != nil {
+	if err := cmp.Or(store.RunOp(t, file, &head), store.RunOp(t, file, &tail)); err != nil {
 		return nil // The adoption reads every block, and names an unreadable one.
 	}
 	if container, isRecognized := imageformat.Detect(head.Data, tail.Data[:size-tail.Offset]); isRecognized {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // ImageReader runs an operation that does not change an image.
@@ -52,6 +52,6 @@ func (c *Catalog) ReadDiscardedImage(t *task.Task, discarded DiscardedImage, rea
 		return discarded.image.LookupErr
 	}
 	return c.readImage(t, discarded.image.Path, func(file store.File, _ int64) error {
-		return read(func(t *task.Task, op *store.Op) error { return metadata.RunOp(t, file, op) })
+		return read(func(t *task.Task, op *store.Op) error { return store.RunOp(t, file, op) })
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/task"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 func (n *node) getSerial(name string) string {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/control/membership"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // Node a has lost its catalog, and is promoted.

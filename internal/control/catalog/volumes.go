@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"twindisk/internal/base/task"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // volumeSet makes the node's open volumes and their files match a catalog, and stores that catalog.

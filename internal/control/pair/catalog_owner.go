@@ -6,8 +6,8 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/catalog"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/storage/metadata"
 )
 
 // catalogOwner implements catalog.Owner, here and in volume_files.go.

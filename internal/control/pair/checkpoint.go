@@ -7,7 +7,7 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/wal"
 )
 

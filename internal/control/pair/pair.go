@@ -23,6 +23,7 @@ import (
 	"twindisk/internal/control/catalog"
 	"twindisk/internal/control/export"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/control/verify"
 	"twindisk/internal/mirror/divergence"
@@ -31,7 +32,6 @@ import (
 	"twindisk/internal/platform/store"
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/metadata"
 	"twindisk/internal/storage/replica"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/storage/metadata"
 )
 
 // The primary calls these procedures.

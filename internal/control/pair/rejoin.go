@@ -11,11 +11,11 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/catalog"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/control/rejoin"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // This file lists what a diverged node would lose by its rejoin. That node compares its images with the primary's

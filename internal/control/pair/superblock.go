@@ -8,8 +8,8 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 )
 
 // This file loads the superblock, and stores it again after each change of the membership or the catalog.

@@ -7,8 +7,8 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/mirror/replication"
-	"twindisk/internal/storage/metadata"
 )
 
 // volumeParallelism bounds the volumes on which one step of the control plane works at once.

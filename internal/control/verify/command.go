@@ -10,11 +10,11 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/mirror/scan"
-	"twindisk/internal/storage/metadata"
 )
 
 // This file implements the commands `verify run` and `repair`.

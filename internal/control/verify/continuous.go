@@ -6,10 +6,10 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/mirror/scan"
-	"twindisk/internal/storage/metadata"
 )
 
 const (

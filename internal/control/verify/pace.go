@@ -3,7 +3,7 @@ package verify
 import (
 	"time"
 
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 const (

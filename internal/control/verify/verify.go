@@ -15,9 +15,9 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/mirror/scan"
-	"twindisk/internal/storage/metadata"
 )
 
 // Volume is the part of a volume that guests can see.

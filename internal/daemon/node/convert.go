@@ -10,10 +10,10 @@ import (
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/logging"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/convert"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/convert"
 	"twindisk/internal/storage/replica"
 )
 

@@ -11,7 +11,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/datamap"
-	"twindisk/internal/storage/metadata"
 )
 
 // allocationStepBytes bounds one operation that allocates space, so that it does not count as a stall.
@@ -94,7 +93,7 @@ func (i *Image) Run(t *task.Task, op *store.Op) error {
 	if op.Kind == store.Discard || op.Kind == store.WriteZeros {
 		op.OnProgress = func() { i.Stall.RecordProgress(token) }
 	}
-	return metadata.RunOp(t, i.file, op)
+	return store.RunOp(t, i.file, op)
 }
 
 // GetSize returns the size in bytes.

@@ -10,7 +10,6 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // This file lets scans pass a sector that the disk tries to recover for seconds. Such a read counts as a stall, which ends the
@@ -123,7 +122,7 @@ func (i *Image) runSlowRead(t *task.Task, op *store.Op) error {
 		}
 	}
 	i.scheduler.After(interval, renewToken)
-	err := metadata.RunOp(t, i.file, op)
+	err := store.RunOp(t, i.file, op)
 	isDone = true
 	i.Stall.End(token)
 	return err

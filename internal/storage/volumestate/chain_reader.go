@@ -11,7 +11,6 @@ import (
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 // chainReader finds the newest chain. It takes each sector from whichever file has it.
@@ -115,7 +114,7 @@ func (r *chainReader) readStripe(fileIndex int) {
 	stripe, readErrors := r.stripes[fileIndex], r.readErrors[fileIndex][:]
 	read := func(offset int, data []byte) error {
 		op := &store.Op{Kind: store.Read, Offset: r.stripeOffset + int64(offset), Data: data}
-		return metadata.RunOp(r.task, r.chain.files[fileIndex], op)
+		return store.RunOp(r.task, r.chain.files[fileIndex], op)
 	}
 	clear(readErrors)
 	if err := read(0, stripe); err == nil {

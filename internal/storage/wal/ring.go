@@ -9,7 +9,6 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 )
 
 const (
@@ -48,7 +47,7 @@ func (r *ring) splitBuffer(offset Offset, buffer []byte) iter.Seq2[int64, []byte
 }
 
 func (r *ring) runOp(t *task.Task, fileIndex int, op *store.Op) error {
-	return metadata.RunOp(t, r.files[fileIndex], op)
+	return store.RunOp(t, r.files[fileIndex], op)
 }
 
 // transfer reads, or durably writes, the buffer for offset.

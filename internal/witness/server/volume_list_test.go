@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/control/admin"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 func TestLargestVolumeListIsPublished(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 )
 
 // A superblock file starts with two blocks, which held the copies of format 1. Later formats use two slots.

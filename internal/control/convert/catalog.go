@@ -12,8 +12,8 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 	"twindisk/internal/storage/volumestate"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
-	"twindisk/internal/storage/metadata"
+	"twindisk/internal/control/metadata"
 )
 
 // This file tells from a volume's write log whether anything has happened since its state file was stored.

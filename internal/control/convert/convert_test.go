@@ -13,10 +13,10 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 	"twindisk/internal/storage/volumestate"
 	"twindisk/test/simulation/world"
 )

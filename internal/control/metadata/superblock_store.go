@@ -145,15 +145,15 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
 	file, path := s.files[index], s.paths[index]
 	var otherErrors ReadErrors
-	syncErr := otherErrors.Retry(func() error { return RunOp(t, file, &store.Op{Kind: store.Sync}) })
+	syncErr := otherErrors.Retry(func() error { return store.RunOp(t, file, &store.Op{Kind: store.Sync}) })
 	read := func(readErrors *ReadErrors, offset int64, length int) ([]byte, error) {
 		buffer := bufferpool.AllocateAligned(length)
 		return buffer, readErrors.Retry(func() error {
-			return errors.Join(syncErr, RunOp(t, file, &store.Op{Kind: store.Read, Offset: offset, Data: buffer}))
+			return errors.Join(syncErr, store.RunOp(t, file, &store.Op{Kind: store.Read, Offset: offset, Data: buffer}))
 		})
 	}
 	extents := store.Op{Kind: store.ListExtents, Length: superblockFileSize}
-	result := superblockFile{isFormatted: RunOp(t, file, &extents) == nil && slices.Equal(extents.Extents, []block.Extent{{Length: superblockFileSize}})}
+	result := superblockFile{isFormatted: store.RunOp(t, file, &extents) == nil && slices.Equal(extents.Extents, []block.Extent{{Length: superblockFileSize}})}
 	for header := range int64(headerBlockCount) {
 		content, err := read(&otherErrors, header*block.Size, block.Size)
 		result.isFormatted = result.isFormatted && err == nil && bytes.Equal(content, superblockHeader)

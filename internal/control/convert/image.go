@@ -14,7 +14,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/metadata"
 )
 
 // This file compares an image with its old checksum table, to replace CRC32Cs and to decide doubtful blocks.
@@ -122,10 +121,10 @@ func (p *comparison) readContents(t *task.Task, first, count int64) {
 	contents, buffer := p.contents[:count], p.buffer[:count*block.Size]
 	clear(contents)
 	extents := &store.Op{Kind: store.ListExtents, Offset: first * block.Size, Length: count * block.Size}
-	if p.image.file == nil || metadata.RunOp(t, p.image, extents) == nil && len(extents.Extents) == 0 {
+	if p.image.file == nil || store.RunOp(t, p.image, extents) == nil && len(extents.Extents) == 0 {
 		return
 	}
-	if metadata.RunOp(t, p.image, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer}) != nil {
+	if store.RunOp(t, p.image, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer}) != nil {
 		for offset := range count {
 			err := p.image.readInto(t, (first+offset)*block.Size, buffer[offset*block.Size:][:block.Size])
 			contents[offset].isUnreadable = err != nil

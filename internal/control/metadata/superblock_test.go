@@ -124,7 +124,7 @@ func TestSuperblockIsDurableOnceRead(t *testing.T) {
 			unsynced.Generation = superblock.Generation + 1
 			for _, file := range s.files {
 				write := store.Op{Kind: store.Write, Offset: getSlotOffset(unsynced.Generation), Data: padToBlocks(encodeJSON(superblockMagic, unsynced))}
-				require.NoError(t, RunOp(main, file, &write))
+				require.NoError(t, store.RunOp(main, file, &write))
 			}
 			_, superblock, err = f.openSuperblock(main)
 			require.NoError(t, err)

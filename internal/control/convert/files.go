@@ -14,8 +14,8 @@ import (
 
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/metadata"
 	"twindisk/internal/storage/wal"
 )
 
@@ -83,7 +83,7 @@ func (f *oldFile) close(t *task.Task) error { return t.Offload(f.Close) }
 // readInto repeats a read that fails.
 func (f *oldFile) readInto(t *task.Task, offset int64, buffer []byte) error {
 	return (&metadata.ReadErrors{}).Retry(func() error {
-		return metadata.RunOp(t, f, &store.Op{Kind: store.Read, Offset: offset, Data: buffer})
+		return store.RunOp(t, f, &store.Op{Kind: store.Read, Offset: offset, Data: buffer})
 	})
 }
 

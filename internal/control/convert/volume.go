@@ -11,9 +11,9 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/metadata"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/envelope"
-	"twindisk/internal/storage/metadata"
 	"twindisk/internal/storage/volumestate"
 )
 
