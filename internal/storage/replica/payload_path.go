@@ -86,10 +86,18 @@ func (w *Write) handlePayloadLogged(err error) {
 	w.finishStep(err)
 }
 
-// releasePayloads ends the payloads of blocks that the image has. It keeps those of unclosed records, unless
-// isSuperseded says that a later record names the blocks.
-func (r *Replica) releasePayloads(blocks rangeset.Range, isSuperseded bool) {
-	payloads := &r.Image.payloads
+// releaseBlocks is releasePayloads for the payloads of blocks.
+func (r *Replica) releaseBlocks(blocks rangeset.Range, isSuperseded bool) {
+	if payloads := &r.Image.payloads; payloads.writtenCount > 0 {
+		r.writeBack.scratch = payloads.retain(r.writeBack.scratch[:0], blocks)
+		r.releasePayloads(r.writeBack.scratch, isSuperseded)
+		payloads.dropReferences(r.writeBack.scratch)
+	}
+}
+
+// releasePayloads ends those of a sorted list that the image has. It keeps those of unclosed records, unless
+// isSuperseded says that a later record names their blocks.
+func (r *Replica) releasePayloads(list []*payload, isSuperseded bool) {
 	released := entry{kind: kindRelease}
 	commit := func() {
 		if released.blocks.Count > 0 {
@@ -97,10 +105,9 @@ func (r *Replica) releasePayloads(blocks rangeset.Range, isSuperseded bool) {
 			r.store.releaseOffset.Store(uint64(r.lastOffset))
 		}
 	}
-	r.writeBack.scratch = payloads.retain(r.writeBack.scratch[:0], blocks)
-	for _, found := range r.writeBack.scratch {
+	for _, found := range list {
 		isUnclosed := r.findPending(found.position) != nil || r.open.blocks.Contains(found.index)
-		if !found.isWritten || isUnclosed && !isSuperseded && !faultpoint.IsActive("release-payload-of-open-record") {
+		if found.stage != stageWritten || isUnclosed && !isSuperseded && !faultpoint.IsActive("release-payload-of-open-record") {
 			continue
 		}
 		// A higher position could release a later payload that is on its way to the log.
@@ -111,7 +118,6 @@ func (r *Replica) releasePayloads(blocks rangeset.Range, isSuperseded bool) {
 		released.blocks.Count++
 	}
 	commit()
-	payloads.dropReferences(r.writeBack.scratch)
 }
 
 // evictPayloads precedes a write of blocks to the image, which no replay may undo.
@@ -119,7 +125,7 @@ func (r *Replica) evictPayloads(t *task.Task, blocks rangeset.Range) error {
 	if err := r.writeBackBlocks(t, blocks); err != nil {
 		return err
 	}
-	r.releasePayloads(blocks, true)
+	r.releaseBlocks(blocks, true)
 	if faultpoint.IsActive("image-write-before-release") {
 		return nil
 	}

@@ -20,11 +20,20 @@ type payload struct {
 	// offset is that of its batch in the log, or 0 if it comes from a checkpoint.
 	offset  wal.Offset
 	content []byte
-	// isWritten means that the image durably has the content.
-	isWritten bool
+	stage   payloadStage
 	// referenceCount counts the set, and each list of a read or a write-back that has the payload.
 	referenceCount int
 }
+
+type payloadStage uint8
+
+const (
+	stageLogged payloadStage = iota
+	// stageWritten means that the image durably has the content.
+	stageWritten
+	// stageRemoved means that the payload is released or replaced.
+	stageRemoved
+)
 
 var freePayloads = sync.Pool{New: func() any { return &payload{content: bufferpool.AllocateAligned(block.Size)} }}
 
@@ -35,6 +44,8 @@ type payloadSet struct {
 	// usedCount counts the blocks in memory or on their way to the log. nodeUsedCount, unless it is nil, sums all sets.
 	usedCount     int64
 	nodeUsedCount *atomic.Int64
+	// writtenCount counts the payloads in stageWritten.
+	writtenCount int
 }
 
 func (s *payloadSet) addUsage(blockCount int64) {
@@ -49,20 +60,37 @@ func (s *payloadSet) insert(first int64, content []byte, position Position, offs
 	if s.byIndex == nil {
 		s.byIndex = map[int64]*payload{}
 	}
+	var addedCount int64
 	for index := first; len(content) > 0; index, content = index+1, content[block.Size:] {
 		previous := s.byIndex[index]
 		if previous != nil && previous.position > position {
 			continue
 		}
 		if previous != nil {
-			s.dropReference(previous)
+			s.markRemoved(previous)
 		}
 		added := freePayloads.Get().(*payload)
 		*added = payload{index: index, position: position, offset: offset, content: added.content, referenceCount: 1}
 		copy(added.content, content)
 		s.byIndex[index] = added
-		s.addUsage(1)
+		addedCount++
 	}
+	s.addUsage(addedCount)
+}
+
+func (s *payloadSet) markWritten(p *payload) {
+	if p.stage == stageLogged {
+		p.stage = stageWritten
+		s.writtenCount++
+	}
+}
+
+func (s *payloadSet) markRemoved(p *payload) {
+	if p.stage == stageWritten {
+		s.writtenCount--
+	}
+	p.stage = stageRemoved
+	s.dropReference(p)
 }
 
 // remove forgets the payloads of blocks up to position.
@@ -70,7 +98,7 @@ func (s *payloadSet) remove(blocks rangeset.Range, position Position) {
 	s.forEach(blocks, func(found *payload) {
 		if found.position <= position {
 			delete(s.byIndex, found.index)
-			s.dropReference(found)
+			s.markRemoved(found)
 		}
 	})
 }
@@ -99,9 +127,6 @@ func (s *payloadSet) overlaps(blocks rangeset.Range) (isFound bool) {
 	return isFound
 }
 
-// isNewest reports that p is neither released nor replaced.
-func (s *payloadSet) isNewest(p *payload) bool { return s.byIndex[p.index] == p }
-
 // retain appends the payloads of blocks to list, in the order of their blocks. They stay valid until dropReferences.
 func (s *payloadSet) retain(list []*payload, blocks rangeset.Range) []*payload {
 	start := len(list)
@@ -109,7 +134,9 @@ func (s *payloadSet) retain(list []*payload, blocks rangeset.Range) []*payload {
 		found.referenceCount++
 		list = append(list, found)
 	})
-	sortPayloads(list[start:])
+	if len(list) > start+1 {
+		sortPayloads(list[start:])
+	}
 	return list
 }
 

@@ -196,7 +196,7 @@ func (r *Replica) CloseRecord(position Position, isAlone bool) {
 	closed.hasEnded = true
 	r.closeBlocks(closed.getRecord(), flags)
 	r.logEntry(&entry{kind: kindClose, flags: flags, position: position, blocks: rangeset.Range{Count: 1}}, nil)
-	r.releasePayloads(closed.blocks, false)
+	r.releaseBlocks(closed.blocks, false)
 	r.dropEnded()
 }
 

@@ -23,16 +23,18 @@ const (
 	writeBackDelay = 20 * time.Millisecond
 	// writeBackRetryDelay precedes it after an error.
 	writeBackRetryDelay = 500 * time.Millisecond
-	// writeBackDepth is the number of writes that a pass submits before it lets guests' requests run.
-	writeBackDepth = 4
+	// A pass lets guests' requests run after each step of up to writeBackDepth writes, or of stepBlockCount blocks.
+	writeBackDepth, stepBlockCount = 2, 8
+	// maxRunBlockCount bounds the adjacent payloads of one write.
+	maxRunBlockCount = 16
 )
 
 // writeBack is the state of a replica's write-back.
 type writeBack struct {
 	// appended holds the offset of each payload entry whose callback has yet to run.
 	appended fifo.Queue[wal.Offset]
-	// queue retains the payloads for the next pass.
-	queue []*payload
+	// queue retains the payloads for the next pass, and spareQueue is its memory from the previous one.
+	queue, spareQueue []*payload
 	// isSuspended lasts from Open until AcceptPayloads, and from Close on.
 	isSuspended bool
 	// isScheduled means that a timer will start a pass, and isRunning that one has started.
@@ -41,11 +43,13 @@ type writeBack struct {
 	err error
 
 	// lock is held during writes and their sync, so that no older payload of a block is in flight beside a newer one.
-	lock         task.Mutex
-	ops          [writeBackDepth]store.Op
-	pendingCount int
-	onDone       func()
-	scratch      []*payload
+	lock task.Mutex
+	// unsubmitted is the rest of the running writeRuns, whose step has the first opCount of ops.
+	unsubmitted           []*payload
+	ops                   [writeBackDepth]store.Op
+	opCount, pendingCount int
+	onStepDone            func()
+	scratch               []*payload
 }
 
 func (r *Replica) queueWriteBack(blocks rangeset.Range) {
@@ -82,12 +86,13 @@ func (r *Replica) startPass() {
 		defer w.lock.Unlock()
 		t.Yield() // The write that has started the pass is acknowledged first.
 		list := w.queue
-		w.queue = make([]*payload, 0, len(list))
+		w.queue, w.spareQueue = w.spareQueue[:0], nil
 		if r.writePayloads(t, list) == nil {
 			r.Image.payloads.dropReferences(list)
 		} else {
 			w.queue = append(w.queue, list...)
 		}
+		w.spareQueue = list
 		w.isRunning = false
 		r.scheduleWriteBack()
 	})
@@ -124,10 +129,18 @@ func (r *Replica) writeBackBlocks(t *task.Task, blocks rangeset.Range) error {
 }
 
 // writePayloads durably writes those of list that the image needs, and releases them. The caller holds the lock.
+// It reorders list.
 // After an error they stay in memory and in the checkpoints, so readers still see them.
 func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 	w, image := &r.writeBack, &r.Image
-	list = slices.DeleteFunc(slices.Clone(list), func(p *payload) bool { return p.isWritten || !image.payloads.isNewest(p) })
+	neededCount := 0
+	for index, found := range list {
+		if found.stage == stageLogged {
+			list[index], list[neededCount] = list[neededCount], found
+			neededCount++
+		}
+	}
+	list = list[:neededCount]
 	if len(list) == 0 {
 		w.err = nil
 		return nil
@@ -146,64 +159,53 @@ func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 		}
 	}
 	for _, written := range list {
-		written.isWritten = true
+		image.payloads.markWritten(written)
 	}
-	for len(list) > 0 {
-		count := countAdjacent(list)
-		r.releasePayloads(rangeset.Range{First: list[0].index, Count: int64(count)}, false)
-		list = list[count:]
-	}
+	r.releasePayloads(list, false)
 	return nil
-}
-
-// countAdjacent returns the number of payloads at the start of a sorted list that one write can take.
-func countAdjacent(list []*payload) int {
-	count := 1
-	for count < min(len(list), MaxWriteBlockCount) && list[count].index == list[0].index+int64(count) {
-		count++
-	}
-	return count
 }
 
 // writeRuns writes a sorted list to the image, without a sync.
 func (r *Replica) writeRuns(t *task.Task, list []*payload) (err error) {
-	w, image := &r.writeBack, &r.Image
-	for len(list) > 0 && err == nil {
-		token, opCount := image.Stall.Begin(), 0
-		t.Await(func(resume func()) {
-			w.onDone = resume
-			for ; opCount < len(w.ops) && len(list) > 0; opCount++ {
-				count := countAdjacent(list)
-				w.submitRun(image, &w.ops[opCount], list[:count])
-				list = list[count:]
-			}
-		})
-		image.Stall.End(token)
-		for index := range opCount {
+	w, submitStep := &r.writeBack, r.submitStep
+	for w.unsubmitted = list; len(w.unsubmitted) > 0 && err == nil; t.Yield() {
+		token := r.Image.Stall.Begin()
+		t.Await(submitStep)
+		r.Image.Stall.End(token)
+		for index := range w.opCount {
 			err = cmp.Or(err, w.ops[index].Err)
 		}
-		t.Yield()
 	}
 	return err
 }
 
-func (w *writeBack) submitRun(image *Image, op *store.Op, run []*payload) {
-	if op.OnDone == nil {
-		op.OnDone = w.handleWrite
+// submitStep submits the next writes, each for adjacent payloads.
+func (r *Replica) submitStep(done func()) {
+	w, blockCount := &r.writeBack, 0
+	w.onStepDone = done
+	for w.opCount = 0; w.opCount < len(w.ops) && blockCount < stepBlockCount && len(w.unsubmitted) > 0; w.opCount++ {
+		op, list := &w.ops[w.opCount], w.unsubmitted
+		if op.OnDone == nil {
+			op.OnDone = w.handleWrite
+		}
+		count := 1
+		for op.Gathered = op.Gathered[:0]; count < min(len(list), maxRunBlockCount); count++ {
+			if list[count].index != list[0].index+int64(count) {
+				break
+			}
+			op.Gathered = append(op.Gathered, list[count].content)
+		}
+		r.Image.prepareWrite(op, rangeset.Range{First: list[0].index, Count: int64(count)}, list[0].content)
+		op.IsDurable, w.unsubmitted, blockCount = false, list[count:], blockCount+count
+		w.pendingCount++
+		r.Image.file.Submit(op)
 	}
-	image.prepareWrite(op, rangeset.Range{First: run[0].index, Count: int64(len(run))}, run[0].content)
-	op.IsDurable, op.Gathered = false, op.Gathered[:0]
-	for _, next := range run[1:] {
-		op.Gathered = append(op.Gathered, next.content)
-	}
-	w.pendingCount++
-	image.file.Submit(op)
 }
 
 func (w *writeBack) handleWrite() {
 	w.pendingCount--
 	if w.pendingCount == 0 {
-		w.onDone()
+		w.onStepDone()
 	}
 }
 
