@@ -1,6 +1,6 @@
 # Test changes for the payload path
 
-A node's copy is now its image with its log replayed, and a small write reaches the image about 20 ms after its acknowledgement.
+A node's copy is now its image with its log replayed, and a small write reaches the image about 50 ms after its acknowledgement.
 
 ## The simulator's oracle
 

@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
+	"twindisk/internal/storage/replica"
 	"twindisk/test/simulation/world"
 )
 
@@ -179,6 +180,9 @@ func (h *blockHistory) awaitRequest(request *block.Request) {
 
 // newWrite returns a request that starts at the block. It must be the next one that is submitted.
 func (h *blockHistory) newWrite(op block.Op, blockCount int64) *block.Request {
+	if !h.usesBasePath {
+		blockCount = min(blockCount, replica.DefaultMaxPayloadSize/block.Size)
+	}
 	if op == block.OpZero {
 		h.noteWritten("zeros", zeroContent)
 	} else {

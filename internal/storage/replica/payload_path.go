@@ -25,7 +25,7 @@ import (
 
 const (
 	// DefaultMaxPayloadSize is the size of the largest write that is logged. See journal/design/payload-path.md.
-	DefaultMaxPayloadSize = 64 << 10
+	DefaultMaxPayloadSize = 32 << 10
 	// maxNodeShare bounds the memory of all payloads. They also take at most 1/ringShareDivisor of the ring.
 	maxNodeShare, ringShareDivisor = 32 << 20, 8
 	// One volume takes at most 1/volumeShareDivisor of that, so a stalled image leaves room for the others.

@@ -280,7 +280,7 @@ func (s *Store) ErasePayloads(t *task.Task) error {
 		}
 		end := s.log.GetDurable().Offset
 		if s.GetPayloadBytes() > 0 {
-			t.Sleep(4 * writeBackDelay) // The checkpoint then stores only what a healthy image has received since.
+			t.Sleep(2 * writeBackDelay) // The checkpoint then stores only what a healthy image has received since.
 		}
 		err := s.runLocked(t, func(t *task.Task) error {
 			if s.phase != storeStarted {

@@ -20,7 +20,7 @@ import (
 
 const (
 	// writeBackDelay precedes each pass, so that its payloads share a sync.
-	writeBackDelay = 20 * time.Millisecond
+	writeBackDelay = 50 * time.Millisecond
 	// writeBackRetryDelay precedes it after an error.
 	writeBackRetryDelay = 500 * time.Millisecond
 	// A pass lets guests' requests run after each step of up to writeBackDepth writes, or of stepBlockCount blocks.
