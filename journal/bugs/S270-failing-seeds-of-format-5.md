@@ -17,5 +17,5 @@ In 10793*, from an earlier run, the simulated operator promotes a node without r
 
 - **A read error of the log at a start counts as its loss,** even if it passes, unless the node is listed alone. That costs a full comparison. Beside a storage fault of the peer or the witness, it costs a forced promotion, and the blocks with a lost checksum. It caused 4 of 17 failures in 7,025 seeds.
 - **A rolled-back node is readmitted although its source cannot read its checksums.** If the source then fails, those blocks stay unreadable until `repair --accept-loss`, although both copies are intact. `TestReadFailsWithUnreadableChecksumsBesideRestoredPeer` has that history.
-- **FUA closes no record in sync.** If the node crashes within 10 ms, and both nodes then have a storage fault of the block, an older content is served as `unverified`.
+- **FUA closed no record in sync.** Fixed: a FUA write is now a write and a flush.
 - **A scan reads every `bad` block, holes too,** so a sparse volume that has lost its checksums is read in full.

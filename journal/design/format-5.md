@@ -124,7 +124,7 @@ except `Outdated`, whose differences the peer's dirty set has.
 
 | Feature | Where it goes |
 |---|---|
-| Payloads | A `record` with the log entry's payload. `Apply` chooses the path, and `Write.IsClosed` tells the reply. A pending payload holds `ReplayOffset` back, or is appended again, until its write-back is synced. That needs a reserve of its own: see the deadlock above |
+| Payloads | Built differently: see [the payload path](payload-path.md) |
 | The witness's position | `Store.GetLogPosition` after `Sync`. It includes the run's ID |
 | Tokens and save IDs | One opaque `block.AttachmentValue` with its position in the header and the summary, and an entry kind for it. The higher position wins an adoption. A claim needs no entry that spans volumes, since the claimant repeats it |
 | Backups | An entry kind that starts a set, and `State.Changed`, which closes and settlements mark |

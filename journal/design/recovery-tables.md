@@ -20,7 +20,7 @@ A prototype of that model had corrected the first draft in 14 places. It kept ev
 | A resync's copies and `clean` entries have no position | The target is restored to the middle of its resync, and passes as current | Advance the position, and store the target's before the block is clean |
 | A readmission needs no entry | A write that was flushed during the resync is still open on the target. After a failover, damage passes as a tear | The target first closes the acknowledged writes durably |
 
-Of the prototype's rules, `stored-peer-position` became `ClosePosition` and `ConnectionPosition`, and `readmission-checkpoint` became `ResyncPosition`, `ResyncEndsRecords` and `ReadmissionCloses`. The other twelve kept their names.
+Of the prototype's rules, `stored-peer-position` became `ClosePosition` and `ConnectionPosition`, and `readmission-checkpoint` became `ResyncPosition` and `ReadmissionCloses`. The other twelve kept their names.
 
 ## Rows that the code needed
 
