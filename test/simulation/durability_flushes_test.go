@@ -21,7 +21,7 @@ import (
 // TestSecondaryKeepsEpochOrder checks that no write overtakes an earlier flush.
 // Guests keep 10,000 writes outstanding, with
 // flushes among them, and the secondary loses power at a seeded point. Its disk keeps
-// a random subset of the unsynced writes.
+// a random subset of the unsynced writes. Half of the runs use thick volumes, whose writes are logged.
 func TestSecondaryKeepsEpochOrder(t *testing.T) {
 	const volumeCount, outstandingCount, latestCrash = 4, 10_000, 1500
 	const writesPerVolume = (outstandingCount + latestCrash) / volumeCount
@@ -30,7 +30,14 @@ func TestSecondaryKeepsEpochOrder(t *testing.T) {
 		for index := range volumeCount {
 			names = append(names, fmt.Sprintf("vm%02d", index))
 		}
-		s.setUp(writesPerVolume*block.Size, names...)
+		s.setUp(0)
+		spec := admin.VolumeSpec{Size: writesPerVolume * block.Size, Provisioning: admin.Sparse}
+		if s.DrawBool(0.5) {
+			spec.Provisioning = admin.Thick
+		}
+		for _, spec.Name = range names {
+			requireNoError(s.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, admin.Operation{}) }))
+		}
 		// Write number i of a volume fills block i with its epoch's number.
 		epochs := map[string][]uint64{}
 		for _, name := range names {
@@ -45,7 +52,7 @@ func TestSecondaryKeepsEpochOrder(t *testing.T) {
 		secondary, remaining := s.Hosts[nodeB], 1+s.Random.IntN(latestCrash)
 		secondary.Disk.OnApply = func(_ string, op *store.Op) {
 			if op.Kind == store.Write {
-				remaining--
+				remaining -= max(1, len(op.Data)/block.Size)
 			}
 		}
 		require(s.RunUntil(recoveryTimeout, func() bool { return remaining <= 0 }), "the writes stalled")
@@ -53,7 +60,10 @@ func TestSecondaryKeepsEpochOrder(t *testing.T) {
 		for _, name := range names {
 			var incompleteEpoch uint64
 			for index, epoch := range epochs[name] {
-				content := secondary.Disk.GetCurrentBlock(getImagePath(name), int64(index))
+				content := s.getPayload(nodeB, name, int64(index))
+				if content == nil {
+					content = secondary.Disk.GetCurrentBlock(getImagePath(name), int64(index))
+				}
 				isWhole, isPresent := true, false
 				for sector := 0; sector < block.Size; sector += block.SectorSize {
 					hasSector := binary.LittleEndian.Uint64(content[sector:]) == epoch
