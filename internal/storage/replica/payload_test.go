@@ -241,7 +241,7 @@ func TestCloseCompletesImage(t *testing.T) {
 
 func TestCheckpointOnFullDiskLeavesPayloadsInLog(t *testing.T) {
 	n := newNodeWithLog(t, newTestWorld(1), block.NodeA, 1, 32<<20)
-	r, blocks := n.replicas[0], rangeset.Range{Count: 16}
+	r, blocks := n.replicas[0], rangeset.Range{Count: DefaultMaxPayloadSize / block.Size}
 	for blocks.First = 0; blocks.End() <= testBlockCount; blocks.First += blocks.Count {
 		n.runOnFirst(func(t *task.Task, r *Replica) error { return writeClosed(t, r, blocks, 1) })
 	}
