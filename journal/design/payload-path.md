@@ -23,7 +23,7 @@ Two rules came from tests, and not from the model:
 
 All runs are of `bench/compare.sh` on an otherwise idle 32-vCPU AMD EPYC machine, with the systems in turn. They last 4 s, which is short: differences under 20% mean little. Each cell lists every run, in µs.
 
-FINAL
+The final settings have not been timed together, nor against QEMU.
 
 ### The threshold
 
