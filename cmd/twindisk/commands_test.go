@@ -55,6 +55,7 @@ func TestCommands(t *testing.T) {
 	healthy := admin.Status{CanFailOver: true, Volumes: []admin.Volume{newVolume("vm", 4096)}}
 	degraded := admin.Status{State: admin.Degraded, Problems: []string{"node b is down"}}
 	resyncing := admin.Status{Resync: admin.ResyncStatus{Running: true, CopiedBytes: 1 << 20, DoneBytes: 2 << 30, TotalBytes: 100 << 30}}
+	estimated := admin.Status{Resync: admin.ResyncStatus{Running: true, CopiedBytes: 1 << 20, Rate: 4 << 20, ETASeconds: 30}}
 	unchecked := admin.Status{CanFailOver: true, Unchecked: []admin.UncheckedImages{{Node: block.NodeB, VolumeCount: 2, TotalBytes: 8192, DoneBytes: 4096}}}
 	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096)}}
 	importing.Volumes[0].IsImporting = true
@@ -75,7 +76,8 @@ func TestCommands(t *testing.T) {
 		{line: "status", status: degraded, output: `Can fail over: +no\nProblem: +node b is down`},
 		{line: "status --check", status: degraded, output: `degraded`, exitCode: 1},
 		{line: "status", status: admin.Status{Version: "0.2.1"}, output: `Version: +0.2.1 is running, and .* is installed`},
-		{line: "status", status: resyncing, output: `Resync: +1.0 MiB copied; 2.0 GiB of 100 GiB scanned, including holes`},
+		{line: "status", status: resyncing, output: `Resync: +1.0 MiB copied; no estimate yet`},
+		{line: "status", status: estimated, output: `Resync: +1.0 MiB copied; 30s left at 4.0 MiB/s`},
 		{line: "status --json", status: admin.Status{Version: "9.9"}, output: `"version": "9.9"`},
 		{line: "status --json", output: `(?s)"problems": \[\].*"warnings": \[\].*"volumes": \[\]`},
 		{line: "volume create new --size 1G", output: `new is ready: 1.0 GiB, thick`, calls: `CreateVolume new 1073741824 thick ["" ""]`},
