@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -146,16 +147,24 @@ func (d *descriptor) write(data []byte, offset int64, flags int) error {
 
 // writeGathered writes all of op.Data and op.Gathered. flags are those of pwritev2.
 func (d *descriptor) writeGathered(op *Op, flags int) error {
-	var array [8][]byte // Most writes need no allocation.
-	buffers := append(append(array[:0], op.Data), op.Gathered...)
-	writtenCount, err := unix.Pwritev2(d.fd, buffers, op.Offset, flags)
-	// After a short write, the remaining buffers follow one by one.
-	for index, offset := 0, op.Offset; err == nil && index < len(buffers); index++ {
-		skippedCount := min(writtenCount, len(buffers[index]))
-		err = d.write(buffers[index][skippedCount:], offset+int64(skippedCount), flags)
-		writtenCount, offset = writtenCount-skippedCount, offset+int64(len(buffers[index]))
+	var array [64]unix.Iovec // unix.Pwritev2 allocates for more than eight.
+	vectors := appendVectors(appendVectors(array[:0], op.Data), op.Gathered...)
+	result, _, errno := unix.Syscall6(unix.SYS_PWRITEV2, uintptr(d.fd),
+		uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)), uintptr(op.Offset), 0, uintptr(flags))
+	if errno != 0 {
+		return errno
 	}
-	return err
+	// After a short write, the remaining buffers follow one by one.
+	writtenCount, offset := int(result), op.Offset
+	for _, vector := range vectors {
+		buffer := unsafe.Slice(vector.Base, vector.Len)
+		skippedCount := min(writtenCount, len(buffer))
+		if err := d.write(buffer[skippedCount:], offset+int64(skippedCount), flags); err != nil {
+			return err
+		}
+		writtenCount, offset = writtenCount-skippedCount, offset+int64(len(buffer))
+	}
+	return nil
 }
 
 func (d *descriptor) writeOnce(data []byte, offset int64, flags int) (int, error) {
