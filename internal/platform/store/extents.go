@@ -13,8 +13,8 @@ import (
 // This file implements ListExtents with a bounded amount of work.
 
 const (
-	// fiemapRequest is FS_IOC_FIEMAP, and fiemapUnwritten is FIEMAP_EXTENT_UNWRITTEN.
-	fiemapRequest, fiemapUnwritten = 0xc020660b, 0x800
+	// These are FS_IOC_FIEMAP, FIEMAP_EXTENT_LAST and FIEMAP_EXTENT_UNWRITTEN.
+	fiemapRequest, fiemapLast, fiemapUnwritten = 0xc020660b, 1, 0x800
 	// fiemapBatchSize bounds the file system's extents in one listed range.
 	fiemapBatchSize = 512
 )
@@ -27,18 +27,25 @@ type fiemapExtent struct {
 	_                 [3]uint32
 }
 
-// fiemapBatch is struct fiemap of linux/fiemap.h.
-type fiemapBatch struct {
+// fiemap is struct fiemap of linux/fiemap.h, with an array of fiemapExtent.
+type fiemap[Array any] struct {
 	offset, length              int64
 	_, mappedCount, capacity, _ uint32
-	extents                     [fiemapBatchSize]fiemapExtent
+	extents                     Array
+}
+
+// load lists the first extents of a range. It returns false if the file system cannot.
+func (m *fiemap[Array]) load(fd int, offset, length int64) bool {
+	m.offset, m.length, m.mappedCount, m.capacity = offset, length, 0, uint32(unsafe.Sizeof(m.extents)/unsafe.Sizeof(fiemapExtent{}))
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), fiemapRequest, uintptr(unsafe.Pointer(m)))
+	return errno == 0
 }
 
 // extentCursor finds the ends of a file's ranges of data, in ascending order, up to end.
 type extentCursor struct {
 	fd      int
 	end     int64
-	batch   fiemapBatch
+	batch   fiemap[[fiemapBatchSize]fiemapExtent]
 	pending []fiemapExtent
 }
 
@@ -52,9 +59,7 @@ func (c *extentCursor) findDataEnd(start int64) (int64, error) {
 		c.pending = c.pending[1:]
 	}
 	if len(c.pending) == 0 {
-		c.batch.offset, c.batch.length, c.batch.mappedCount, c.batch.capacity = start, c.end-start, 0, fiemapBatchSize
-		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(c.fd), fiemapRequest, uintptr(unsafe.Pointer(&c.batch)))
-		if errno != 0 {
+		if !c.batch.load(c.fd, start, c.end-start) {
 			return unix.Seek(c.fd, start, unix.SEEK_HOLE) // It also reports an I/O error.
 		}
 		c.pending = c.batch.extents[:c.batch.mappedCount]

@@ -2,25 +2,9 @@ package store
 
 import (
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-const (
-	ioctlMapExtents = 0xc020660b // FS_IOC_FIEMAP
-	extentFlagLast  = 1          // FIEMAP_EXTENT_LAST
-)
-
-// extentMap is struct fiemap.
-type extentMap struct {
-	offset, length                 uint64
-	_, mappedCount, extentCount, _ uint32
-	extents                        [4]struct {
-		offset, _, length, _, _ uint64
-		flags, _, _, _          uint32
-	}
-}
 
 // overwriteDetector finds the writes to an XFS file that need no RWF_NOWAIT. XFS refuses that flag
 // whenever it must update the file's timestamps, which is once per clock tick. Without the flag,
@@ -51,19 +35,18 @@ func (d *overwriteDetector) countThreadOperation(op *Op, delta int32) {
 
 // isOverwrite reports whether op is a write that neither allocates nor waits for an operation that does.
 func (d *overwriteDetector) isOverwrite(op *Op) bool {
-	return d != nil && op.Kind == Write && d.changeCount.Load() == 0 && d.isWritten(uint64(op.Offset), uint64(op.GetDataLength())) //nolint:gosec // Offsets are not negative.
+	return d != nil && op.Kind == Write && d.changeCount.Load() == 0 && d.isWritten(op.Offset, op.GetDataLength())
 }
 
 // isWritten reports whether a few initialized and unshared extents cover the range.
-func (d *overwriteDetector) isWritten(offset, length uint64) bool {
-	result := extentMap{offset: offset, length: length}
-	result.extentCount = uint32(len(result.extents))
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(d.fd), ioctlMapExtents, uintptr(unsafe.Pointer(&result))); errno != 0 { //nolint:gosec // The descriptor is valid.
+func (d *overwriteDetector) isWritten(offset, length int64) bool {
+	var result fiemap[[4]fiemapExtent]
+	if !result.load(d.fd, offset, length) {
 		return false
 	}
 	end := offset
 	for _, extent := range result.extents[:result.mappedCount] {
-		if extent.offset > end || extent.flags&^extentFlagLast != 0 {
+		if extent.offset > end || extent.flags&^fiemapLast != 0 {
 			return false
 		}
 		end = extent.offset + extent.length

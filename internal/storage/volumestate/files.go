@@ -13,14 +13,6 @@ func ListPaths(path string) []string {
 	return []string{path + ".checkpoint", path + ".checkpoint.mirror", path + ".checksums", path + ".checksums.mirror"}
 }
 
-// Remove deletes the files of a closed state. It blocks.
-func Remove(fileSystem store.FileSystem, path string) (err error) {
-	for _, filePath := range ListPaths(path) {
-		err = errors.Join(err, fileSystem.Remove(filePath))
-	}
-	return err
-}
-
 // filePair is a file and its mirror.
 type filePair [2]store.File
 

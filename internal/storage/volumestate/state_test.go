@@ -347,7 +347,11 @@ func TestOpenBesideBusyTable(t *testing.T) {
 
 func TestOpenReportsLoss(t *testing.T) {
 	for name, damage := range map[string]func(f *fixture){
-		"removed":       func(f *fixture) { require.NoError(f, Remove(f.options.FileSystem, testPath)) },
+		"removed": func(f *fixture) {
+			for _, path := range ListPaths(testPath) {
+				f.host.Disk.RemoveFile(path)
+			}
+		},
 		"zeroed":        func(f *fixture) { f.host.Disk.ZeroFile(statePaths[0]); f.host.Disk.ZeroFile(statePaths[1]) },
 		"another owner": func(f *fixture) { f.options.ID++ },
 	} {
