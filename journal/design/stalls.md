@@ -28,6 +28,17 @@ Runs that lost over 0.1 cores to other machines showed nothing but that loss, an
 
 `peak` had a p99.9 of 26,329 before the last change, and 678 after it.
 
+## With logged payloads
+
+| Finding, in single runs of 8 to 15 s | Fix |
+|---|---|
+| `khugepaged` stalled one of 12 nodes again, for 40 ms. The advice was withdrawn up to the last step of the prefault, which can reuse collected memory far below the others. That cause is read from the code | It is withdrawn up to the highest step |
+| A new volume marked all 2³² possible blocks as mapped, in 2.5 MB. 200 volumes took 807 MiB, and 169 after the fix | Only its own blocks |
+| Garbage rose to 5.8 MB/s in `peak`, and to 12 to 15 MB/s with 200 volumes. Collections caused the longest episodes: 4 to 8 ms with 20,000 writes/s, and 22 to 37 ms with 50,000 or more | The write-back's lists, gathered writes and heartbeats make little now. Their gains were not measured separately |
+
+**Still open.** A collection stalls the guests for its whole mark phase, each time in a callback that allocates, so probably in an assist. It comes once for about 100 MB of garbage.
+On private disks, eight episodes of 3 to 7 ms in 12 s matched no event of either node, and are not traced.
+
 ## Rejected
 
 | Option | Why |
