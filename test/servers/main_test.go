@@ -4,6 +4,7 @@ import (
 	"flag"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +24,11 @@ var (
 	idleVMCount    = flag.Int("vms", 0, "the `number` of further Linux guests on the servers that are rebooted")
 )
 
-func TestMain(m *testing.M) { pairtest.RunTests(m, program.PowerLoss) }
+func TestMain(m *testing.M) {
+	flag.Parse()
+	pairtest.WaitTimeout += time.Duration(*idleVMCount) * 10 * time.Second
+	pairtest.RunTests(m, program.PowerLoss)
+}
 
 func runForEachHook(t *testing.T, test func(t *testing.T, hook servers.Hook)) {
 	t.Parallel()
