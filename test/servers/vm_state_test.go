@@ -1,12 +1,12 @@
 package servers_test
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
@@ -102,17 +102,13 @@ func TestSwitchoverRestartsOnlyTheVMsThatRan(t *testing.T) {
 func TestVMThatCannotStartIsNamedAndDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	p := servers.Start(t, servers.Libvirt, 3)
-	p.Define(servers.VM{Name: "hanging", Volume: "vm02"})
-	paths, err := filepath.Glob(p.DefinitionDirectory + "/hanging.*")
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(paths[0], []byte(strings.ReplaceAll(pairtest.ReadText(paths[0]), "vm02", "missing")), 0o644))
-	p.RunCommand(nodeA, 0, "vms", "stop", "hanging")
-	start := p.StartCommand(nodeA, "vms", "start", "hanging")
+	definition := strings.ReplaceAll(p.FormatDomain(servers.VM{Name: "hanging", Volume: "vm02"}), "vm02", "missing")
+	require.NoError(t, renameio.WriteFile(filepath.Join(p.DefinitionDirectory, "hanging.xml"), []byte(definition), 0o644))
+	p.WaitForVM("hanging", admin.VMWaiting, nodeA)
 	p.StartVMs(vhostVM)
-	waitForProblem(p, nodeB, "VM hanging ")
+	waitForProblem(p, nodeB, "VM hanging has a process on node a, but has started no disk")
 	p.RunCommand(nodeA, 1, "status", "--check")
 	p.RunCommand(nodeA, 0, "vms", "stop", "hanging")
-	require.NotZero(t, start.AwaitExitCode())
 	waitUntilHealthy(p)
 }
 
