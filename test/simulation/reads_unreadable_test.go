@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
 	"twindisk/test/simulation/world"
 )
@@ -46,6 +49,28 @@ func TestReadFailsWithUnreadableChecksumsBesideRestoredPeer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Without the retry, both logs would count as lost.
+func TestTransientReadErrorOfLogsAtStartNeedsNoOperator(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		r := startCheckedRun(s)
+		r.RunFor(time.Second)
+		r.isIdle = true
+		r.writeAndFlush(faultyBlock)
+		r.cutBothPower()
+		for _, id := range []block.NodeID{r.primary, r.secondary} {
+			deadline := r.Now() + 5*time.Second
+			r.Hosts[id].Disk.OnApply = func(path string, op *store.Op) {
+				if op.Kind == store.Read && strings.HasPrefix(path, logPath) && op.Offset >= 2*block.Size && r.Now() < deadline {
+					op.Err = unix.EIO
+				}
+			}
+			r.start(id)
+		}
+		r.RunFor(8 * time.Second)
+		r.requireCorrectOutcome()
+	})
 }
 
 // A read error says nothing about an image's identity, and `volume accept-image` would give up its bytes.

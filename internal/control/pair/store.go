@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +18,8 @@ import (
 
 // LogName is the first file of the log in the metadata directory.
 const LogName = "log"
+
+const logRetryInterval, logRetryTimeout = time.Second, 10 * time.Second
 
 // logState is the control loop's part of the log.
 type logState struct {
@@ -33,7 +36,31 @@ type logState struct {
 // DisablePayloadPath precedes Start, and makes every write take the base path. Tests stage that path's histories with it.
 func (p *Pair) DisablePayloadPath() { p.log.maxPayloadSize = -1 }
 
-func (p *Pair) openLog(t *task.Task) (err error) {
+// openLog retries a read error for logRetryTimeout, because a log that counts as lost costs a full comparison, and
+// a forced promotion if the peer has a fault too.
+func (p *Pair) openLog(t *task.Task) error {
+	for deadline := p.Now() + logRetryTimeout; ; t.Sleep(logRetryInterval) {
+		if err := p.readLog(t); err != nil {
+			return err
+		}
+		loss := p.shared.Store.GetLogLoss()
+		switch {
+		case !errors.Is(loss, unix.EIO):
+			return nil
+		case p.isListedAlone(): // The loss of the only listed log always takes a forced promotion.
+			return fmt.Errorf("%w; check the disk, or remove both files of the log and run `twindisk promote --force`", loss)
+		case p.Now() >= deadline:
+			return nil
+		}
+		p.endQuickStart() // The peer may take over meanwhile.
+		err := p.shared.Store.Close(t)
+		if p.shared.Store = nil; err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Pair) readLog(t *task.Task) (err error) {
 	options := &p.options
 	p.log.incarnation = p.stored.Membership.Record.Incarnation
 	var seed [32]byte
@@ -49,13 +76,8 @@ func (p *Pair) openLog(t *task.Task) (err error) {
 	})
 	if err != nil {
 		p.shared.Store = nil
-		return err
 	}
-	// The error may pass, whereas the loss of the only listed log takes a forced promotion.
-	if loss := p.shared.Store.GetLogLoss(); errors.Is(loss, unix.EIO) && p.isListedAlone() {
-		return fmt.Errorf("%w; check the disk, or remove both files of the log and run `twindisk promote --force`", loss)
-	}
-	return nil
+	return err
 }
 
 func (p *Pair) isListedAlone() bool {
