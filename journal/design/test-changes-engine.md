@@ -10,6 +10,7 @@ A node's copy is now its image with its log replayed, and a small write reaches 
 | A promotion, an accepted loss and the operator's choice use the replayed copy | That is what the node serves |
 | An unreleased payload explains an overwrite of damage, as an open record does. A torn write-back is no torn copy, which is stricter | A replay never looks at the image |
 | A read error of the log allows `checksum-mismatch` for that node's blocks with a payload | Its image does lack those writes |
+| Rule 7 accepts a replaced image whose log has the block's newest write | Seed 31 of `TestRandomFaultsWithRepeatedContent` ended 48 ms after a logged write, before its write-back |
 | `requireIdentical` waits up to 100 ms for the write-back | The promise for an idle pair |
 | A FUA write closes its record, which is stricter. Two more changes are in [L271](../bugs/L271-restores-of-both-nodes-overwrite-last-copy.md) | |
 

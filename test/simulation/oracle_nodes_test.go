@@ -186,7 +186,8 @@ func (o *oracle) requireCheckedImages() {
 	for _, b := range o.allBlocks {
 		for _, id := range bothNodes {
 			state := &b.copies[id]
-			isOld := state.isDamaged() && state.damage.isReplacement && b.lostAt == 0 && !o.isValid(b, state.content)
+			isOld := state.isDamaged() && state.damage.isReplacement && b.lostAt == 0 && !o.isValid(b, state.content) &&
+				!o.isValid(b, o.getReplayedCopy(id, b))
 			mayAwaitRepair := b.mayBeBad || o.nodes[nodeA].hadDiskError || o.nodes[nodeB].hadDiskError
 			require(!isOld || mayAwaitRepair && isReported(o.g.listReports(), b),
 				"the pair is in sync and checked, but node %s lacks block %d of %s", id, b.index, b.volume)

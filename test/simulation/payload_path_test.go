@@ -83,6 +83,16 @@ func TestIdlenessAndCleanStopLeaveCompleteImages(t *testing.T) {
 	})
 }
 
+// A replay would otherwise overwrite damage that the image has received since, without a report.
+func TestCleanStopOfIdleSecondaryLeavesNoPayload(t *testing.T) {
+	runPayloadScenario(t, func(c *scenario) {
+		c.logColdBlock(0)
+		c.stop(c.secondary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return !c.isRunning(c.secondary) }), "the stop hangs")
+		require(c.getPayload(c.secondary, coldVolume, 0) == nil, "the log still has the payload")
+	})
+}
+
 func TestSoleNodeLogsNoPayloads(t *testing.T) {
 	runPayloadScenario(t, func(c *scenario) {
 		c.Hosts[c.secondary].Disk.HoldWrites(coldPath)

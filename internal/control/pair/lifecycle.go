@@ -21,6 +21,8 @@ const (
 	storeRetryDelay = time.Second
 	// drainTimeout bounds the wait for guests' requests before a shutdown.
 	drainTimeout = 3 * time.Second
+	// payloadReleaseTimeout bounds a stopping secondary's wait for the primary's close entries, which release its payloads.
+	payloadReleaseTimeout = 100 * time.Millisecond
 )
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
@@ -173,6 +175,9 @@ func (p *Pair) Stop(t *task.Task) error {
 	if s := p.session; s != nil {
 		// After a last checkpoint, the next session has nothing to compare.
 		isQuiesced = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s, drainTimeout) == nil
+		if !p.machine.IsPrimary() {
+			p.waitFor(t, payloadReleaseTimeout, func() bool { return p.session != s || p.shared.Store.GetPayloadBytes() == 0 })
+		}
 		s.Disconnect(peer.Stopping)
 	}
 	p.step()
