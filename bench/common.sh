@@ -33,6 +33,7 @@ require_value() {
 require_storage() { require_value STORAGE "$1" 'tmpfs|disk|loop|one-loop'; }
 
 stop_system() {
+  release_disks
   case $running_system in
     twindisk) "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2 || return ;;
     script) "$mirror_script" down "$run_directory" || return ;;

@@ -4,6 +4,7 @@
 
 loop_directory=
 loop_devices=()
+declare -A limited_devices=()
 
 # mount_loop_disk MOUNT_POINT
 mount_loop_disk() {
@@ -35,13 +36,27 @@ create_loop_disks() {
   fi
 }
 
-# limit_disks IOPS applies to both disks, if DISK_IOPS is set. 0 removes the limit.
+# limit_disk DEVICE IOPS needs the blkio controller of cgroup v1. 0 removes the limit.
+limit_disk() {
+  limited_devices[$1]=1
+  echo "$(<"/sys/block/${1#/dev/}/dev") $2" | tee /sys/fs/cgroup/blkio/blkio.throttle.{read,write}_iops_device >/dev/null
+}
+
+# limit_disks IOPS applies to both disks, if DISK_IOPS is set.
 limit_disks() {
   local device
   [[ -n ${DISK_IOPS:-} ]] || return 0
+  for device in "${loop_devices[@]}"; do limit_disk "$device" "$1"; done
+}
+
+# release_disks ends each limit and each freeze, so that the nodes can stop.
+release_disks() {
+  local device
+  for device in "${!limited_devices[@]}"; do limit_disk "$device" 0; done
   for device in "${loop_devices[@]}"; do
-    echo "$(<"/sys/block/${device#/dev/}/dev") $1" | tee /sys/fs/cgroup/blkio/blkio.throttle.{read,write}_iops_device >/dev/null
+    fsfreeze --unfreeze "$(findmnt --noheadings --output TARGET --source "$device")" 2>/dev/null || true # Most are not frozen.
   done
+  limited_devices=()
 }
 
 unmount_device() { ! findmnt --source "$1" || umount "$1" 2>/dev/null; }

@@ -2,8 +2,9 @@
 # Runs one load on a fresh system, and prints its measures as one line of JSON. It prints nothing
 # if the system has no such load. bench/README.md lists the environment variables and the measures.
 #
-# Usage: measure.sh SYSTEM guest|degraded PROFILE [GUEST_FLAG...]
+# Usage: measure.sh SYSTEM guest|degraded|forwarded PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM failure crash|silence|takeover|restart|outage PROFILE [GUEST_FLAG...]
+#        measure.sh SYSTEM event role-change|DISK_FAULT PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM resync PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM rebuild idle|loaded PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM lossy PERCENT PROFILE [GUEST_FLAG...]
@@ -22,10 +23,12 @@ fi
 source "$(dirname -- "$0")/common.sh"
 # shellcheck source=bench/failures.sh
 source "$BENCH_DIRECTORY/failures.sh"
+# shellcheck source=bench/forwarding.sh
+source "$BENCH_DIRECTORY/forwarding.sh"
 
 readonly warmup_seconds=1
 system=${1:-} load=${2:-} storage=${STORAGE:-tmpfs} protocol=${PROTOCOL:-vhost-user}
-require_value LOAD "$load" 'guest|degraded|failure|resync|rebuild|lossy|fio|idle'
+require_value LOAD "$load" 'guest|degraded|forwarded|event|failure|resync|rebuild|lossy|fio|idle'
 require_storage "$storage"
 shift 2
 [[ $load != lossy ]] || ip link set lo mtu 1500 up
@@ -37,7 +40,7 @@ cluster_flags=()
 convert_result() { jq --compact-output -L "$BENCH_DIRECTORY" "include \"measures\"; $1" "${@:2}"; }
 
 guest_pid=
-trap '[[ -z $guest_pid ]] || kill -KILL "$guest_pid" 2>/dev/null; stop_system' EXIT
+trap '[[ -z $guest_pid ]] || kill -KILL "$guest_pid" 2>/dev/null || true; stop_system' EXIT
 
 # start_guests PROFILE [GUEST_FLAG...] starts a load that writes result.json.
 start_guests() {
@@ -168,6 +171,7 @@ case $system in
     ;;
   *)
     [[ -x $system/twindisk ]] || exit_with_error "SYSTEM is '$system', expected qemu, raw, a script or a directory with a twindisk binary"
+    [[ $load != @(forwarded|event) || $("$system/twindisk" switchover --help) == *--role-only* ]] || exit 0
     BIN_DIRECTORY=$system
     start_system twindisk "$storage" "${cluster_flags[@]}"
     ;;

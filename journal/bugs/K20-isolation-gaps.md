@@ -9,8 +9,8 @@
 **Failed fix of the discard.** It was declined as unsupported once it had waited for half of `--max-delay`. Linux and QEMU report that as a success, so [old data stayed](L150-discard-leaves-old-data.md), and the fix was undone.
 With copy-before-write, a discard cannot both leave zeros within the limit and keep the snapshot. Deferring it needs a durable, replicated record of the ranges that read as zeros, which was not tried.
 
-**Fix of the slow disk.** Once operations of over 0.5 s add up to 5 s, that node's `status` names its disk, and the primary's names the peer. The disk is still not excluded: the manual promises that, and a loaded pair would lose its second copy.
-`TestStatusNamesSlowDiskThatMakesProgress` shows it.
+**Fix of the slow disk.** Once operations of over 0.5 s add up to 5 s, that node's `status` names its disk, and the primary's names the peer. It is now also [excluded](../design/slow-copy.md), unless both are slow.
+`TestStatusNamesSlowDiskThatMakesProgress` and `TestSlowDiskIsNamedAndExcludedAndRarelyTriesToRejoin` show it.
 
 **Tried.** One script discards 256 MiB while each read takes 100 ms, and the snapshot failed in 3 of 3 runs. Another delays each write of the secondary by 2 s, and the pair stayed in sync without a problem or a warning in 4 of 4. Both controls pass.
 A vhost-user client made its call eventfd block five times in a row, in one run. Another volume's longest write took at most 0.13 s, as in the control. That run did not confirm that the worker had blocked. These were not tried:
@@ -20,5 +20,4 @@ A vhost-user client made its call eventfd block five times in a row, in one run.
 - A saturated link stalled volumes for 8.7 s.
 - `io_submit` blocks the worker on ext4.
 
-**Expected failure.** `K20-slow-disk-is-not-excluded.py` delays each write of the secondary by 2 s, and it is still in sync after 24 s.
-`K20-discard-fails-snapshot.py` shows the discard that fails a snapshot.
+**Expected failure.** `K20-discard-fails-snapshot.py` shows the discard that fails a snapshot.

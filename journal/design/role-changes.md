@@ -33,3 +33,15 @@ Either may repeat old requests, so it must be refused once another client has wr
 | `Save` at each close | Exact, but each shutdown would flush, and would wait while writes are held |
 | Use the token as the save ID | Wrong. It recurs at the next close, and would validate another VM's save from before the writes in between |
 | The report proposes a new random save ID, which the end of the attachment stores unless the volume has one | Chosen. No call and no further log entry, and the return is an ordinary claim, by that ID or the one that the volume had before |
+
+## A primary without its disk
+
+| Question | Decision | Rejected |
+|---|---|---|
+| The takeover waited for the primary's lease, so its VMs stalled for over 1 s | The primary stops serving, and then says why it disconnects. That releases the lease. Without the message, the peer waits as before | A switchover, which must finish the started writes on the failed disk |
+| Requests that the hung disk holds | The `Router` leaves them behind and sends copies. The originals can reach only the excluded copy, whose blocks are dirty | Waiting for them, which was an outage for as long as the hang |
+| One slow sector under a read | Moves no role sooner than before. Only waiting writes make the primary resign | Resigning at any stall, which failed eight tests of slow sectors |
+| The daemon starts without its data directory | It forwards the VMs in its run directory's record, and answers only `status` | Opening the store later, in the same process. Replacing a disk restarts the daemon anyway |
+| Where is the back-off of the role's return? | In the run directory, and in the heartbeat. No VM outlives a boot | The superblock, which is on the disk that is replaced |
+
+**S375.** With tokens, an NBD tool's negotiation waited while writes were held, and timed out. It now ends after 1 s, and the requests wait for the token (`TestToolConnectsWhileWritesAreHeld`).

@@ -14,3 +14,6 @@
 | `test/e2e`: `TestDiskFillsUp/*/primary`, `TestStatusNamesFullDisk` | The write on the full primary must now succeed, and its client continues | It is forwarded |
 | `test/volumes`: `TestLimitsSurviveFailoverAndRestart` | The secondary's `top` must show the limits | It serves volumes |
 | `simulation/attachments`: `TestToolsShareATokenUntilAVMReplacesThem` | The fenced tool's last write may fail with any error | The holder now refuses its reconnection, as the daemon always did |
+| `simulation`: `TestStatusNamesSlowDiskThatMakesProgress` | Runs with `RequiresPeer` | Otherwise that disk is now excluded |
+| `knownbugs`: `K20-slow-disk-is-not-excluded.py` | Deleted | Fixed. `TestSlowDiskIsNamedAndExcludedAndRarelyTriesToRejoin` replaces it |
+| `simulation/attachments`: `TestVMsOutliveTheirNodesFailedDisk` | The log fails too | A failed image now stays within its volume |

@@ -14,6 +14,7 @@ import (
 	"twindisk/internal/tools/guest"
 	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
+	"twindisk/test/program"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 var protocols = []client.Protocol{client.VhostUser, client.NBD}
 
-func TestMain(m *testing.M) { pairtest.RunTests(m) }
+func TestMain(m *testing.M) { pairtest.RunTests(m, program.PowerLoss) }
 
 type fixture struct {
 	*pairtest.Pair

@@ -93,7 +93,7 @@ func (f *injector) pause(id block.NodeID) {
 
 func (f *injector) switchOver(id block.NodeID) {
 	if n := f.nodes[id]; f.isUp(id) {
-		n.run(func(t *task.Task) error { return n.pair.Switchover(t, admin.Operation{}) }, func(error) {})
+		n.run(func(t *task.Task) error { return n.pair.ExchangeRoles(t, admin.KeepVMsIfPossible, admin.Operation{}) }, func(error) {})
 	}
 }
 

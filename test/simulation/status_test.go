@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/pair"
 	"twindisk/test/simulation/world"
 )
 
@@ -46,7 +47,9 @@ func TestSecondaryThatReportsInSyncTakesOverAfterCrash(t *testing.T) {
 }
 
 func TestStatusNamesSlowDiskThatMakesProgress(t *testing.T) {
-	runForEachRole(t, func(c *scenario, slowNode block.NodeID) {
+	forEachSeed(t, 2*scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.RequiresPeer = true } // Otherwise the disk is excluded.
+		c, slowNode := startScenario(s), block.NodeID(s.seed%2)
 		c.createColdVolume()
 		hasWarning := func(id block.NodeID, phrase string) bool { return containsPhrase(c.getStatus(id).Warnings, phrase) }
 		term, disk := c.record.Term, c.Hosts[slowNode].Disk

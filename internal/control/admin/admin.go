@@ -51,11 +51,13 @@ type RejoinStatus struct {
 
 // Status is a node's view of itself and its pair.
 type Status struct {
-	Pair  string       `json:"pair"`
-	Node  block.NodeID `json:"node"`
-	Role  Role         `json:"role"`
-	State State        `json:"state"`
-	Term  uint64       `json:"term"`
+	// SlowCopy is nil on the secondary.
+	SlowCopy *SlowCopy    `json:"slow_copy,omitzero"`
+	Pair     string       `json:"pair"`
+	Node     block.NodeID `json:"node"`
+	Role     Role         `json:"role"`
+	State    State        `json:"state"`
+	Term     uint64       `json:"term"`
 	// Replica is the state of this node's copy of the volumes.
 	Replica membership.ReplicaState `json:"replica"`
 	// ListenAddress and PeerAddress are the node's settings.

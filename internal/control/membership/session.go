@@ -46,6 +46,8 @@ type peerView struct {
 	immediateExclusionDeadline time.Duration
 	// failureReportedAt starts the latest such period.
 	failureReportedAt time.Duration
+	// resignedUntil ends the time in which a primary leaves the next swap to its peer.
+	resignedUntil time.Duration
 	// catchUpDeadline, unless it is 0, is when a secondary takes over from a primary
 	// that connects, but never mirrors for minMirroringDuration. Reconnecting does not extend it.
 	catchUpDeadline time.Duration
@@ -67,7 +69,7 @@ type peerView struct {
 
 func (v *peerView) restartTimeouts(now time.Duration) {
 	v.contactAt, v.immediateExclusionDeadline, v.catchUpDeadline, v.wasReady = now, 0, 0, false
-	v.restartProcessIDs, v.hasAwaitedTerm = nil, false
+	v.restartProcessIDs, v.hasAwaitedTerm, v.resignedUntil = nil, false, 0
 }
 
 // SetMinTakeoverTimeout sets the least time for which this node, as the secondary, waits for its peer.
@@ -193,6 +195,16 @@ func (m *Machine) ReportPeerFailure(now time.Duration) {
 		m.peer.failureReportedAt = now
 	}
 	m.peer.immediateExclusionDeadline = now + failureReportLifetime
+}
+
+// Resign ends the session of a primary whose disk is unfit. For a while it excludes nobody, so that its peer takes over.
+func (m *Machine) Resign(now time.Duration) {
+	m.session, m.peer.resignedUntil = nil, now+m.GetTakeoverTimeout()
+}
+
+// ReleasePeerLease reports that the primary has ended the session, and has first stopped relying on its lease.
+func (m *Machine) ReleasePeerLease(now time.Duration) {
+	m.peer.leasedAt = min(m.peer.leasedAt, now-PeerLeaseDuration-1)
 }
 
 // StartMirroring reports that every volume is linked.

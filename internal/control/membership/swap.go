@@ -100,6 +100,8 @@ func (m *Machine) chooseAction(now time.Duration) Action {
 		interval = decisionPollInterval
 	case m.needsRenewal(now):
 		return m.renewLease(now)
+	case m.session == nil && now < m.peer.resignedUntil: // Its guests wait until it learns of its demotion.
+		interval = decisionPollInterval / 10
 	case m.needsRecordRestored() && isUsable && age < decisionPollInterval:
 		return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: m.state.Record}
 	case m.IsInSync() && !m.IsPrimary() && view.isReachable && m.IsConfirmed():
@@ -267,7 +269,7 @@ func (m *Machine) needsExclusion(now time.Duration) bool {
 		timeout = m.config.PeerTimeout
 	}
 	switch {
-	case !m.mayExclude():
+	case !m.mayExclude() || s == nil && now < peer.resignedUntil:
 		return false
 	case now < peer.immediateExclusionDeadline || peer.catchUpDeadline != 0 && now > peer.catchUpDeadline && !m.isLinked():
 		return true

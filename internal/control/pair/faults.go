@@ -25,6 +25,8 @@ const (
 	peerDiskFull    = "node %s's disk is full: free space there or grow it, and the node rejoins by itself"
 	peerDiskStalled = "node %s's disk has stopped responding: check that disk, and the node rejoins by itself once it responds"
 	peerDiskFailed  = "node %s's disk has failed: see that node's log, and check the disk"
+	peerDiskSlow    = "node %s's disk was much slower than this node's: check that disk, and the node tries to rejoin after 1 to 16 minutes, or when it restarts"
+	peerLinkSlow    = "the link to node %s was much slower than the disks: check it, and the node tries to rejoin after 1 to 16 minutes, or when it restarts"
 	peerLinkStalled = "heartbeats reach node %s but data does not: check the MTU and the switch ports of the replication link"
 )
 
@@ -39,6 +41,7 @@ type faults struct {
 
 	// The rest describes the time since the latest resync.
 	diskErr error
+	wasSlow bool
 	// fullAt is the time of the latest ENOSPC, or 0.
 	fullAt    time.Duration
 	peerFault string
@@ -47,7 +50,7 @@ type faults struct {
 }
 
 // measureFaults runs at each tick, and returns how long the links have made no progress.
-func (p *Pair) measureFaults(runningTime time.Duration) (linkStall time.Duration) {
+func (p *Pair) measureFaults(runningTime time.Duration) (linkStall store.Stall) {
 	f := &p.faults
 	f.diskMeters, f.linkMeters = append(f.diskMeters[:0], &p.metaStall, &p.shared.Store.Stall), f.linkMeters[:0]
 	for _, v := range p.volumes {
@@ -69,7 +72,7 @@ func (p *Pair) measureFaults(runningTime time.Duration) (linkStall time.Duration
 	peerStall := f.linkMonitor.Measure(runningTime, f.linkMeters)
 	f.slowDisk.measure(runningTime, f.diskStall.OldestAge)
 	f.slowPeer.measure(runningTime, peerStall.OldestAge)
-	return peerStall.Duration
+	return peerStall
 }
 
 func (p *Pair) isDiskStalled() bool { return p.faults.diskStall.Duration > p.options.DiskTimeout }
@@ -88,6 +91,10 @@ func (p *Pair) recordPeerFault(err error, reported peer.DisconnectReason) {
 		f.peerFault = peerDiskStalled
 	case errors.Is(err, peer.ErrDiskFailed), errors.Is(err, replication.ErrPeerFailure):
 		f.peerFault = peerDiskFailed
+	case errors.Is(err, peer.ErrDiskSlow):
+		f.peerFault = peerDiskSlow
+	case errors.Is(err, peer.ErrLinkSlow):
+		f.peerFault = peerLinkSlow
 	case errors.Is(err, peer.ErrLinkStalled):
 		f.peerFault = peerLinkStalled
 	case errors.Is(err, peer.ErrStopping):
@@ -97,6 +104,10 @@ func (p *Pair) recordPeerFault(err error, reported peer.DisconnectReason) {
 	case reported == peer.DiskFailed:
 		f.peerFault = peerDiskFailed
 	}
+}
+
+func (f *faults) wasPeerSlow() bool {
+	return slices.Contains([]string{peerDiskStalled, peerDiskSlow, peerLinkStalled, peerLinkSlow}, f.peerFault)
 }
 
 func (f *faults) getDiskFault() peer.DisconnectReason {
@@ -114,6 +125,7 @@ func (f *faults) getDiskFault() peer.DisconnectReason {
 // clearFaults follows a resync.
 func (p *Pair) clearFaults() {
 	p.faults.diskErr, p.faults.peerFault = nil, ""
+	p.faults.wasSlow, p.slowCopy.rejoinDelay = false, 0
 	p.faults.clearImageFaults(p.Now())
 	p.connector.ResetFailureDelay()
 }
@@ -131,6 +143,8 @@ func (p *Pair) listProblems() []string {
 		causes = append(causes, "this node's disk is full: free space or grow it, and the pair recovers by itself")
 	case f.diskErr != nil:
 		causes = append(causes, fmt.Sprintf("this node's disk has failed (%v): see the log, and check the disk", f.diskErr))
+	case f.wasSlow:
+		causes = append(causes, "this node's disk was much slower than its peer's: check the disk and its load")
 	}
 	if p.faults.peerFault != "" && !p.machine.IsInSync() {
 		causes = append(causes, fmt.Sprintf(p.faults.peerFault, p.options.Self.Peer()))
@@ -156,6 +170,8 @@ func markAsEarlier(problems []string) (marked []string) {
 
 // addFaults adds the faults that do not prevent a failover.
 func (p *Pair) addFaults(status *admin.Status) {
+	p.addSlowCopy(status)
+	p.addRoleReturn(status)
 	for _, v := range p.volumes {
 		failure := v.Replica.Image.GetLatestError()
 		isRecent := failure != nil && failure.Time > max(p.faults.clearedAt, p.Now()-fullDiskPeriod)

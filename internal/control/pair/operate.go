@@ -35,14 +35,9 @@ func (p *Pair) awaitServing(t *task.Task) error {
 	return p.awaitServingUnlessCancelled(t, admin.Operation{})
 }
 
-// Switchover is ExchangeRoles with admin.KeepVMsIfPossible.
-func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
-	return p.ExchangeRoles(t, admin.KeepVMsIfPossible, operation)
-}
-
 // ExchangeRoles needs an in-sync pair. No data moves.
 func (p *Pair) ExchangeRoles(t *task.Task, mode admin.SwitchoverMode, operation admin.Operation) error {
-	if p.options.DoVMsFollowRole != nil && p.options.DoVMsFollowRole() {
+	if p.describeClients().FollowRole {
 		if mode == admin.RoleOnly {
 			return fmt.Errorf("the hooks of node %s move its VMs with the role, so --role-only is not possible: "+
 				"on_check must print `features per-vm` on both nodes", p.options.Self)

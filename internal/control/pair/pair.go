@@ -82,8 +82,10 @@ type Options struct {
 	// BeginContentChange, unless it is nil, precedes an accepted loss in the volume with name, or in all if that is
 	// empty. Unless it fails, end follows the change.
 	BeginContentChange func(t *task.Task, name string) (end func(), err error)
-	// DoVMsFollowRole, unless it is nil, reports that this node's hooks stop its VMs at a demotion. It must not block.
-	DoVMsFollowRole func() bool
+	// DescribeClients may be nil. It must not block.
+	DescribeClients func() Clients
+	// RoleReturnDelay replaces defaultRoleReturnDelay unless it is 0.
+	RoleReturnDelay time.Duration
 	// Host may be nil.
 	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
@@ -132,19 +134,21 @@ type Pair struct {
 	stopping bool
 	// endQuickStart is set while Start runs.
 	endQuickStart func()
-	// pausedTime is the total by which ticks have been late.
-	lastTick, pausedTime time.Duration
+	// pausedTime is the total by which ticks have been late, and resumedAt dates the latest tick that was very late.
+	lastTick, pausedTime, resumedAt time.Duration
 	// exclusionCount counts the exclusions that have started to sync the volumes.
 	exclusionCount int
 
 	metadataErrors *metadata.ErrorCounter
 	superblockState
-	metaStall store.StallMeter
-	faults    faults
-	host      hostState
-	restart   restartState
-	log       logState
-	publisher publisher
+	metaStall  store.StallMeter
+	faults     faults
+	slowCopy   slowCopy
+	roleReturn roleReturn
+	host       hostState
+	restart    restartState
+	log        logState
+	publisher  publisher
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
@@ -246,17 +250,22 @@ func (p *Pair) tick() {
 		if c := p.getConnection(); c != nil {
 			c.DiscountPause(delay)
 		}
+		if delay > p.slowCopy.detector.Limit/2 {
+			p.resumedAt = now
+		}
 	}
 	p.lastTick = now
 	runningTime := now - p.pausedTime // Completions, too, may be waiting unread.
 	peerStall := p.measureFaults(runningTime)
+	p.watchCopies(now, peerStall.OldestAge)
 	if p.session != nil {
-		p.session.Tick(peer.LinkActivity{HasFrames: p.shared.LinkFrames.IsCurrent(), Stall: peerStall})
+		p.session.Tick(peer.LinkActivity{HasFrames: p.shared.LinkFrames.IsCurrent(), Stall: peerStall.Duration})
 	}
 	p.scanPacer.Tick(p.Scheduler)
 	p.shared.LinkFrames.Age()
 	p.step()
 	p.tickHost(now)
+	p.tickRoleReturn(now)
 	delay := p.getTickInterval()
 	if p.session != nil {
 		delay = p.session.GetTickDelay()
@@ -292,7 +301,7 @@ func (p *Pair) step() {
 
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
-	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
+	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused || p.slowCopy.probeDeadline != 0, RequiresPeer: p.options.RequiresPeer}
 	policy.PublishesFlushes = policy.IsSoleAuthority && p.machine.GetState().Record.Degraded && !p.options.HasLocalDegradedFlush
 	policy.Serve = policy.Serve && p.log.isStarted && p.catalog.IsTrusted()
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
@@ -327,13 +336,8 @@ func (p *Pair) applyPolicy(now time.Duration) {
 func (p *Pair) failDisk(err error) {
 	p.logger.Error("the disk failed, so this node must resync from its peer", "error", err)
 	isFull := errors.Is(err, replication.ErrDiskFull)
-	if s := p.session; s != nil && isFull {
-		s.Disconnect(peer.DiskFull)
-	} else if s != nil {
-		s.Disconnect(peer.DiskFailed)
-	}
 	p.faults.diskErr = err
-	p.connector.DelayReconnect()
+	p.resign(p.faults.getDiskFault())
 	if isFull {
 		p.machine.FailWrite()
 	} else {

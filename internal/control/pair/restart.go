@@ -35,5 +35,6 @@ func (o connectionOwner) HandleOwnProgress() {
 
 func (o connectionOwner) HandlePeerProgress(processID uint64) {
 	o.pair.notePeerContact()
+	o.pair.slowCopy.rejoinAt = 0 // It may have a new disk.
 	o.pair.machine.RecordPeerProgress(processID, o.pair.Now())
 }

@@ -87,6 +87,7 @@ func (o connectionOwner) HandleDialResult(err error) {
 func (o connectionOwner) GetHealth() peer.Health {
 	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
 	health.DiskFault, health.DeferredVolumeCount = o.pair.faults.getDiskFault(), o.pair.countDeferredVolumes()
+	health.DiskDelay, health.RoleReturn = o.pair.faults.diskStall.OldestAge, o.pair.describeRoleReturn()
 	health.UnlinkedImage = o.pair.findUnlinkedImage()
 	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
 		health.CertificateExpiry = getExpiry()
@@ -183,8 +184,15 @@ func (o connectionOwner) HandleClose(c *peer.Connection) {
 	case errors.Is(err, peer.ErrDiskFailed), errors.Is(err, peer.ErrDiskFull), errors.Is(err, peer.ErrDiskStalled), errors.Is(err, replication.ErrPeerFailure):
 		p.machine.ReportPeerFailure(p.Now())
 		p.connector.DelayReconnect()
+	case errors.Is(err, peer.ErrDiskSlow), errors.Is(err, peer.ErrLinkSlow):
+		p.machine.ReportPeerFailure(p.Now())
+		p.connector.DelayReconnect()
+		p.delaySlowPeer()
 	case errors.Is(err, peer.ErrLinkStalled):
 		p.connector.DelayReconnect()
+	}
+	if c.HasPeerResigned() && !p.machine.IsPrimary() {
+		p.machine.ReleasePeerLease(p.Now())
 	}
 	p.recordPeerFault(err, c.GetPeerHealth().DiskFault)
 	if c.IsAccepted() {

@@ -19,7 +19,8 @@ type regions struct {
 	// peerTimeout is the Options.PeerTimeout with which this node was last in sync, and which the peer therefore knows.
 	peerTimeout integerRegion
 	// minRate is that of scan.Pacer.
-	minRate integerRegion
+	minRate    integerRegion
+	roleReturn []byte
 }
 
 // mapRegions blocks.
@@ -37,6 +38,7 @@ func mapRegions(volatile store.VolatileStore) (_ regions, err error) {
 		takeoverTimeout: mapRegion("takeover-timeout", integerRegionSize),
 		peerTimeout:     mapRegion("peer-timeout", integerRegionSize),
 		minRate:         mapRegion("resync-min-rate", integerRegionSize),
+		roleReturn:      mapRegion("role-return", roleReturnRegionSize),
 	}
 	return mapped, err
 }

@@ -26,6 +26,8 @@ type Connection struct {
 	hello     Hello
 	// isAccepted means that the owner has accepted the peer's Hello.
 	isAccepted, isReady bool
+	// peerReason is the argument of the peer's Disconnect, or empty.
+	peerReason DisconnectReason
 
 	liveness
 	// sentinels is empty on the secondary.
@@ -78,6 +80,9 @@ func (c *Connection) Disconnect(reason DisconnectReason) {
 	c.send(&message{Disconnect: reason})
 	c.Close(fmt.Errorf("this node has disconnected: %s", reason))
 }
+
+// HasPeerResigned reports that the peer has called Disconnect because of its disk.
+func (c *Connection) HasPeerResigned() bool { return c.peerReason != "" && c.peerReason != Stopping }
 
 // SendHeartbeat sends the owner's current Health ahead of the next tick.
 func (c *Connection) SendHeartbeat() { c.send(&message{}) }
@@ -168,6 +173,7 @@ func (c *Connection) handleMessage(m *message) error {
 	}
 	switch {
 	case m.Disconnect != "":
+		c.peerReason = m.Disconnect
 		return cmp.Or(disconnectErrors[m.Disconnect], fmt.Errorf("the peer has disconnected with the unknown reason %q", m.Disconnect))
 	case m.Request != nil:
 		c.options.Scheduler.Go(func(t *task.Task) { c.handleRequest(t, m.Request) })

@@ -21,6 +21,8 @@ type Connector struct {
 	options                          Options
 	current                          *Connection
 	isDialing, isStopped, hasDelayed bool
+	// IsPaused prevents new connections.
+	IsPaused bool
 	// dialAt is the time of the next dial, and acceptAt the end of DelayReconnect.
 	dialAt, acceptAt          time.Duration
 	redialDelay, failureDelay time.Duration
@@ -76,7 +78,7 @@ func (c *Connector) ResetFailureDelay() { c.failureDelay = 0 }
 
 // DialIfDue dials unless a connection is open, a dial is in progress or a delay applies.
 func (c *Connector) DialIfDue() {
-	if c.current != nil || c.isDialing || c.isStopped || c.now() < max(c.dialAt, c.acceptAt) {
+	if c.current != nil || c.isDialing || c.isStopped || c.IsPaused || c.now() < max(c.dialAt, c.acceptAt) {
 		return
 	}
 	c.isDialing = true
@@ -90,7 +92,7 @@ func (c *Connector) now() time.Duration { return c.options.Scheduler.Now() }
 
 func (c *Connector) isDialer() bool { return c.options.Self == block.NodeA }
 
-func (c *Connector) mayOpen() bool { return !c.isStopped && c.now() >= c.acceptAt }
+func (c *Connector) mayOpen() bool { return !c.isStopped && !c.IsPaused && c.now() >= c.acceptAt }
 
 func (c *Connector) handleDialed(header transport.ConnectionHeader, connection transport.Connection, err error) {
 	c.isDialing = false

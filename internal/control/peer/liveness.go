@@ -70,11 +70,15 @@ func (c *Connection) Tick(links LinkActivity) {
 		c.Close(fmt.Errorf("the peer has not answered for %v", timeout))
 	case overdue > options.DiskTimeout:
 		c.Close(fmt.Errorf("the control connection has stalled for over %v", timeout+options.DiskTimeout))
-	// When both disks are slow, excluding one of them gains nothing.
-	case peerStall > options.DiskTimeout && localStall < options.DiskTimeout/5:
+	case IsOnlyStalledDisk(peerStall, localStall, options.DiskTimeout):
 		c.Close(fmt.Errorf("%w: it has made no progress for over %v", ErrDiskStalled, options.DiskTimeout))
 	// The reply to a long operation may still be on its way when the disk is no longer busy.
 	case c.isReady && links.Stall > options.DiskTimeout && now-c.diskBusyAt > options.PeerTimeout:
 		c.Close(fmt.Errorf("%w for over %v", ErrLinkStalled, options.DiskTimeout))
 	}
+}
+
+// IsOnlyStalledDisk takes each disk's Health.DiskStall. When both are slow, excluding one of them gains nothing.
+func IsOnlyStalledDisk(stall, otherStall, diskTimeout time.Duration) bool {
+	return stall > diskTimeout && otherStall < diskTimeout/5
 }

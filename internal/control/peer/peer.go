@@ -24,6 +24,9 @@ var (
 	ErrDiskFailed  = errors.New("the peer's disk has failed")
 	ErrDiskFull    = errors.New("the peer's disk is full")
 	ErrDiskStalled = errors.New("the peer's disk has stalled")
+	// ErrDiskSlow and ErrLinkSlow mean that the peer's copy takes much longer than this node's for the same writes.
+	ErrDiskSlow = errors.New("the peer's disk is much slower than this node's")
+	ErrLinkSlow = errors.New("the link is much slower than the disks")
 )
 
 // ErrLinkStalled ends a connection whose heartbeats arrive, but whose requests get no reply.
@@ -34,12 +37,17 @@ type DisconnectReason string
 
 // The values of DisconnectReason.
 const (
-	Stopping   DisconnectReason = "stopping"
-	DiskFailed DisconnectReason = "disk-failed"
-	DiskFull   DisconnectReason = "disk-full"
+	Stopping    DisconnectReason = "stopping"
+	DiskFailed  DisconnectReason = "disk-failed"
+	DiskFull    DisconnectReason = "disk-full"
+	DiskStalled DisconnectReason = "disk-stalled"
+	DiskSlow    DisconnectReason = "disk-slow"
 )
 
-var disconnectErrors = map[DisconnectReason]error{Stopping: ErrStopping, DiskFailed: ErrDiskFailed, DiskFull: ErrDiskFull}
+var disconnectErrors = map[DisconnectReason]error{
+	Stopping: ErrStopping, DiskFailed: ErrDiskFailed, DiskFull: ErrDiskFull,
+	DiskStalled: ErrDiskStalled, DiskSlow: ErrDiskSlow,
+}
 
 // Hello is the first message in each direction.
 type Hello struct {
@@ -61,6 +69,10 @@ type Health struct {
 	// DiskStall is how long the sender's disk has made no progress. IsDiskBusy means that it is slow enough to explain late replies.
 	DiskStall  time.Duration `json:"disk_stall,omitzero"`
 	IsDiskBusy bool          `json:"is_disk_busy,omitzero"`
+	// DiskDelay is the age of that disk's oldest operation.
+	DiskDelay time.Duration `json:"disk_delay,omitzero"`
+	// RoleReturn is not zero if either node waits to get the role back.
+	RoleReturn RoleReturn `json:"role_return,omitzero"`
 	// DiskFault repeats the reason of an earlier Disconnect until the sender is in sync again, because the end of a link may have overtaken that.
 	DiskFault DisconnectReason `json:"disk_fault,omitzero"`
 	// LacksWitness means that the sender's latest call to the witness failed.
@@ -71,6 +83,16 @@ type Health struct {
 	UnlinkedImage string `json:"unlinked_image,omitzero"`
 	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.
 	CertificateExpiry int64 `json:"certificate_expiry,omitzero"`
+}
+
+// RoleReturn is what decides when the role returns to a node that a fault of its disk has made the secondary.
+type RoleReturn struct {
+	// IsAwaited means that the sender is that node.
+	IsAwaited bool `json:"is_awaited,omitzero"`
+	// Delay is the pair's back-off, as the sender knows it.
+	Delay       time.Duration `json:"delay,omitzero"`
+	VMCount     int           `json:"vm_count,omitzero"`
+	HasSnapshot bool          `json:"has_snapshot,omitzero"`
 }
 
 // Heartbeat is the part of a received message that concerns membership.

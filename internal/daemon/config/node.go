@@ -90,7 +90,10 @@ type Node struct {
 	// IOHoldTimeout is how long a request of a running VM waits for quorum before EIO: at least TakeoverTimeout.
 	IOHoldTimeout time.Duration `toml:"io_hold_timeout,omitzero"`
 	// DiskTimeout is the time without progress after which a disk or the replication link has failed.
+	// A fifth of it suffices if many writes wait that the other node has finished, and is the delay from which a copy is slow.
 	DiskTimeout time.Duration `toml:"disk_timeout,omitzero"`
+	// RoleReturnDelay is how long the pair must be in sync before the role returns to a node whose disk had a fault. It doubles with each fault, up to a day.
+	RoleReturnDelay time.Duration `toml:"role_return_delay,omitzero"`
 	// DegradedWrites is "allow", or "refuse" to hold and then fail writes while the peer is away.
 	DegradedWrites DegradedWrites `toml:"degraded_writes,omitempty"`
 	// DegradedFlush is "witness" if a sole node's flush waits until the witness holds its log position.
@@ -150,6 +153,7 @@ func NewDefaultNode() *Node {
 		TakeoverTimeout: 3 * time.Second,
 		IOHoldTimeout:   15 * time.Second,
 		DiskTimeout:     5 * time.Second,
+		RoleReturnDelay: 10 * time.Minute,
 		DegradedWrites:  AllowDegradedWrites,
 		DegradedFlush:   WitnessDegradedFlush,
 		Polling:         BalancedPolling,
@@ -203,6 +207,7 @@ func (n *Node) Validate() error {
 		checkDuration("takeover_timeout", n.TakeoverTimeout, 2*n.PeerTimeout, " (twice peer_timeout)"),
 		checkDuration("io_hold_timeout", n.IOHoldTimeout, n.TakeoverTimeout, " (takeover_timeout)"),
 		checkDuration("disk_timeout", n.DiskTimeout, 100*time.Millisecond, ""),
+		checkDuration("role_return_delay", n.RoleReturnDelay, time.Second, ""),
 		checkDuration("verify_period", n.VerifyPeriod, time.Second, ""),
 		checkDuration("hook_timeout", n.HookTimeout, 10*time.Millisecond, ""),
 		checkSize("buffer_pool_size", n.BufferPoolSize, 4*units.MiB),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 )
 
@@ -49,6 +50,11 @@ func (e emitter) addStatus(status admin.Status) {
 	e.addGauge("term", "The term of the pair's record.", float64(status.Term))
 	e.addFlag("serving", "1 if this node accepts guest requests.", status.Serving)
 	e.addFlag("can_fail_over", "1 if the secondary would take over now, and is known to hold every write.", status.CanFailOver)
+	slowMetric := newDescription("slow_copy", "1 on the primary while writes wait much longer for that node's disk or link than for the other copy.", "copy")
+	for _, node := range []block.NodeID{block.NodeA, block.NodeB} {
+		isSlow := status.SlowCopy != nil && status.SlowCopy.Node == node
+		e <- prometheus.MustNewConstMetric(slowMetric, prometheus.GaugeValue, toFloat(isSlow), node.String())
+	}
 	e.addFlag("peer_connected", "1 if the peer is connected.", status.PeerConnected)
 	e.addFlag("witness_reachable", "1 if the witness answers.", status.WitnessReachable)
 	e.addFlag("vm_problem", "1 if a VM does not run, or would not after a failover.", status.HasVMProblem)

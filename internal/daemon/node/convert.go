@@ -38,13 +38,16 @@ func runWithoutDaemon(ctx context.Context, settings *config.Node, body func(*nod
 	}
 	n := &node{config: settings, logger: logging.New(os.Stderr, logging.Text, settings.LogLevel)}
 	defer logging.Flush(n.logger)
-	if err = n.claimDirectories(ctx); err == nil {
+	if err = n.claimDataDirectory(ctx); err == nil {
+		err = n.claimRunDirectory(ctx)
+	}
+	if err == nil {
 		err = body(n)
 	}
 	return n.close(err)
 }
 
-// convertStore follows claimDirectories. At the end of ctx it abandons the conversion, and the process must exit.
+// convertStore follows the claims of both directories. At the end of ctx it abandons the conversion, and the process must exit.
 func (n *node) convertStore(ctx context.Context, allowsUnresolved bool) (format uint32, err error) {
 	settings := n.config
 	if err := prepareLogFiles(settings); err != nil {

@@ -20,6 +20,7 @@ import (
 	"twindisk/internal/serve/fdstore"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/snapshot"
+	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/serve/vmstate"
 )
 
@@ -157,7 +158,8 @@ func (f *frontend) fillStatus(status *admin.Status) {
 
 // suspend precedes a shutdown. VMs keep their unfinished requests for the next process.
 func (f *frontend) suspend() {
-	f.vmState.Close() // The next process answers its calls.
+	f.vmState.Close()                // The next process answers its calls.
+	defer vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, server := range f.servers {
@@ -173,8 +175,11 @@ func (f *frontend) suspend() {
 }
 
 func (f *frontend) close() error {
-	if f.vmState != nil {
-		f.vmState.Close()
+	if f.vmState != nil && !f.isSuspended {
+		f.suspend()
+		f.applyMutex.Lock()
+		f.closeServers(func(*volumeServer) bool { return true })
+		f.applyMutex.Unlock()
 	}
 	f.nbd.Close()
 	f.vms.close()

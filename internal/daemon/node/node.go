@@ -33,7 +33,6 @@ import (
 	"twindisk/internal/platform/pki"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/platform/transport"
-	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/witness"
 )
 
@@ -61,6 +60,8 @@ type node struct {
 	witness  *witness.Client
 	network  *transport.TCPNetwork
 	service  *service
+	// storeErr is why the data directory cannot be used.
+	storeErr error
 	// closers run in reverse order. They release what could hinder the next process; its exit releases the rest.
 	closers []func() error
 }
@@ -98,11 +99,14 @@ func (n *node) close(err error) error {
 }
 
 func (n *node) start(ctx context.Context) error {
-	if err := n.claimDirectories(ctx); err != nil {
+	if err := n.claimRunDirectory(ctx); err != nil {
 		return err
 	}
-	if _, err := n.convertStore(ctx, false); err != nil {
-		return err
+	if n.storeErr = n.claimDataDirectory(ctx); n.storeErr == nil {
+		_, n.storeErr = n.convertStore(ctx, false)
+	}
+	if n.storeErr != nil && (ctx.Err() != nil || !n.hasRecordedVMs()) {
+		return n.storeErr
 	}
 	// Its threads copy the descriptors of the locks, which therefore outlast a killed process's disk operations.
 	sentinels, err := transport.StartSentinelHolder()
@@ -144,6 +148,9 @@ func (n *node) start(ctx context.Context) error {
 // startPair also opens the operator's interfaces. If slowStart is closed first, they show the progress
 // of the start, systemd sees the node as ready, and the end of ctx abandons the start.
 func (n *node) startPair(ctx context.Context, slowStart <-chan struct{}) error {
+	if n.storeErr != nil {
+		return n.forwardWithoutStore(ctx, n.storeErr)
+	}
 	result := make(chan error, 1)
 	go func() {
 		result <- n.service.run(context.Background(), n.service.pair.Start)
@@ -151,7 +158,7 @@ func (n *node) startPair(ctx context.Context, slowStart <-chan struct{}) error {
 	select {
 	case err := <-result:
 		if err != nil {
-			return err
+			return n.forwardWithoutStore(ctx, err)
 		}
 		return n.listenForOperator()
 	case <-slowStart:
@@ -185,23 +192,33 @@ func (n *node) listenForOperator() error {
 	return err
 }
 
-// claimDirectories makes sure that no other process runs this node, and writes the PID file.
-func (n *node) claimDirectories(ctx context.Context) error {
-	settings := n.config
-	for directory, mode := range map[string]os.FileMode{settings.MetadataDirectory(): 0o700, settings.VolumeDirectory(): 0o700, settings.VhostDirectory(): 0o750} {
+// lockDirectory creates directories with their modes, and makes sure that no other process has the file at lockPath.
+func (n *node) lockDirectory(ctx context.Context, lockPath string, mode os.FileMode, directories ...string) error {
+	for _, directory := range directories {
 		if err := errors.Join(os.MkdirAll(filepath.Dir(directory), 0o750), os.MkdirAll(directory, mode)); err != nil {
 			return fmt.Errorf("create data_directory and run_directory: %w", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
-	// Two processes with one run directory would be one instance to the witness.
-	for _, path := range []string{filepath.Join(settings.MetadataDirectory(), "lock"), filepath.Join(settings.RunDirectory, "node.lock")} {
-		lock := flock.New(path)
-		if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
-			return fmt.Errorf("lock %s, which another twindisk node may be using: %w", filepath.Dir(path), err)
-		}
-		n.closers = append(n.closers, lock.Unlock)
+	lock := flock.New(lockPath)
+	if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+		return fmt.Errorf("lock %s, which another twindisk node may be using: %w", filepath.Dir(lockPath), err)
+	}
+	n.closers = append(n.closers, lock.Unlock)
+	return nil
+}
+
+func (n *node) claimDataDirectory(ctx context.Context) error {
+	metadataDirectory := n.config.MetadataDirectory()
+	return n.lockDirectory(ctx, filepath.Join(metadataDirectory, "lock"), 0o700, metadataDirectory, n.config.VolumeDirectory())
+}
+
+// claimRunDirectory also writes the PID file. Two processes with one run directory would be one instance to the witness.
+func (n *node) claimRunDirectory(ctx context.Context) error {
+	settings := n.config
+	if err := n.lockDirectory(ctx, filepath.Join(settings.RunDirectory, "node.lock"), 0o750, settings.VhostDirectory()); err != nil {
+		return err
 	}
 	// A full run directory must not stop a restart, whose other files exist already.
 	if err := renameio.WriteFile(settings.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644); err != nil {
@@ -231,7 +248,8 @@ func (n *node) openStorage() (options pair.Options, err error) {
 		HardwareID: readHardwareID(),
 		PairName:   settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
-		HasQuorumHook: len(settings.OnQuorum) > 0, HasLocalDegradedFlush: settings.DegradedFlush == config.LocalDegradedFlush,
+		RoleReturnDelay: settings.RoleReturnDelay,
+		HasQuorumHook:   len(settings.OnQuorum) > 0, HasLocalDegradedFlush: settings.DegradedFlush == config.LocalDegradedFlush,
 		RequiresPeer: settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
 		Checksums: newChecksumCache(settings), Logger: n.logger, Random: newRandom(), WallClock: time.Now,
 	}
@@ -258,8 +276,8 @@ func (n *node) openStorage() (options pair.Options, err error) {
 		return options, err
 	}
 	n.disk, options.Files, disk.ControlLoop = disk, disk, options.Executor
-	if err = disk.PrepareMetadataDirectory(settings.MetadataDirectory()); err != nil {
-		return options, err
+	if n.storeErr == nil {
+		n.storeErr = disk.PrepareMetadataDirectory(settings.MetadataDirectory())
 	}
 	options.Files = wrapFileSystem(options.Files, settings)
 	return options, nil
@@ -324,8 +342,10 @@ func (n *node) publishStatus(ctx context.Context) {
 
 func (n *node) stop() error {
 	n.logger.Info("stopping")
-	n.frontend.suspend()
-	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
+	// Forwarded clients need no store, and carry on however long that takes to close.
+	if n.frontend.checkPrimary() == nil {
+		n.frontend.suspend()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	if err := n.service.run(ctx, n.service.pair.Stop); err != nil {

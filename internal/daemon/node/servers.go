@@ -36,6 +36,7 @@ func (f *frontend) ApplyExports(set export.Set) {
 	f.mutex.Lock()
 	previous, fencesClients := f.exports, f.vms.getRole().isSwitching || f.vms.doVMsFollowRole()
 	isNewRole := !set.HasSamePromotion(previous) || set.IsSecondary != previous.IsSecondary
+	isSuspended := f.isSuspended
 	f.exports = set
 	f.mutex.Unlock()
 	f.vms.history.SetTerm(set.PromotionTerm)
@@ -48,7 +49,7 @@ func (f *frontend) ApplyExports(set export.Set) {
 	if isNewRole {
 		f.tokens.changeRole(set, fencesClients)
 	}
-	if set.IsStopping || isNewRole && fencesClients {
+	if set.IsStopping && isSuspended || isNewRole && fencesClients {
 		f.closeServers(func(*volumeServer) bool { return true })
 	}
 	if isNewRole && set.IsSecondary && fencesClients {

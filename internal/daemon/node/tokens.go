@@ -64,11 +64,16 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 		k.registry.ImportClients(listOldClients(f.config.VolatileDirectory()))
 	}
 	options.Network, options.OnPeerContact = k.endpoint.WrapNetwork(), k.endpoint.RecordPeerContact
-	options.BeginContentChange, options.DoVMsFollowRole = k.beginContentChange, f.vms.doVMsFollowRole
+	options.BeginContentChange, options.DescribeClients = k.beginContentChange, f.describeClients
 	k.pair = pair.New(options)
 	k.pair.HandleVMCommands(f.vms.handlePeerCommand)
 	scheduler.Post(func() { k.supervisor = holder.StartSupervisor(k.registry) })
 	return k.pair, nil
+}
+
+// describeClients runs on the control loop.
+func (f *frontend) describeClients() pair.Clients {
+	return pair.Clients{FollowRole: f.vms.doVMsFollowRole(), VMCount: f.tokens.registry.CountOwners(), HasSnapshot: len(f.snapshots.List()) > 0}
 }
 
 // listOldClients returns the running clients of release 0.4.0.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
@@ -169,13 +170,22 @@ func (s *volumeServer) openNBD(client attachment.Client, target holder.Target, i
 		opened.IsWritable = func() bool { return isWritable }
 		return opened, s.tokens.run(s.ctx, func(*task.Task) error { return s.tokens.registry.CheckAdmission(identity, target) })
 	}
-	granted, err := s.acquireGrant(s.ctx, client, identity, target)
-	if err != nil {
-		return opened, err
+	opened.OmitsReadOnlyFlag = client.NeedsURI
+	pending := s.requestGrant(client, identity, target)
+	opened.ClientDevice, opened.IsWritable, opened.Context, opened.Release = pending, pending.isWritable, pending.ctx, pending.close
+	var timeout <-chan time.Time
+	if !client.IsVM() { // A VM must not run without its token.
+		timeout = time.After(toolHandshakeDelay)
 	}
-	opened.IsWritable, opened.Context, opened.Release = granted.IsWritable, granted.ctx, granted.Close
-	opened.ClientDevice, opened.OmitsReadOnlyFlag = granted.device, client.NeedsURI
-	return opened, nil
+	select {
+	case <-pending.done:
+		if pending.err == nil {
+			opened.ClientDevice = pending.grant.Load().device
+		}
+		return opened, pending.err
+	case <-timeout:
+		return opened, nil
+	}
 }
 
 // close ends every connection, and waits for their requests.

@@ -28,6 +28,22 @@ type Server struct {
 // Listen serves service at socketPath until Close. It replaces a stale socket,
 // and refuses one on which another process listens. Audit records go to slog.Default.
 func Listen(socketPath string, service admin.Service) (*Server, error) {
+	return listen(socketPath, func(ctx context.Context) http.Handler { return newHandler(ctx, service) })
+}
+
+// ListenForStatus is Listen for a node that has only status, and fails every other method with refusal.
+func ListenForStatus(socketPath string, refusal error, status admin.Status) (*Server, error) {
+	return listen(socketPath, func(ctx context.Context) http.Handler {
+		r := router{http.NewServeMux(), ctx}
+		addMethod(r, methodGetStatus, func(context.Context, empty, progressFunc) (admin.Status, error) { return status, nil })
+		r.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, refusal.Error(), http.StatusServiceUnavailable)
+		})
+		return r
+	})
+}
+
+func listen(socketPath string, newHandler func(context.Context) http.Handler) (*Server, error) {
 	listener, err := socket.ListenUnix(socketPath, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("control socket %s: %w", socketPath, err)
@@ -35,7 +51,7 @@ func Listen(socketPath string, service admin.Service) (*Server, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{
 		server: &http.Server{
-			Handler:           newHandler(ctx, service),
+			Handler:           newHandler(ctx),
 			ConnContext:       addCaller,
 			ReadHeaderTimeout: idleTimeout,
 			IdleTimeout:       idleTimeout,

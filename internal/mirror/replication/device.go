@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/mirror/lag"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/datamap"
 )
@@ -200,6 +201,7 @@ func (v *Volume) completePart(op *operation, err error) {
 	}
 	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
+		v.completedCosts[op.request.Op] += lag.GetCost(op.request.Length)
 	}
 	switch {
 	case op.err == nil && op.needsFlush() && !faultpoint.IsActive("fua-without-flush"):

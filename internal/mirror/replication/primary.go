@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -43,7 +44,8 @@ type primary struct {
 
 // attempt is one execution of an operation.
 type attempt struct {
-	number uint64
+	number  uint64
+	beganAt time.Duration
 	// startedIndex is the operation's index in primary.started.
 	startedIndex int
 	isMirrored   bool
@@ -160,7 +162,7 @@ func convertError(err error) error {
 func (p *primary) startAttempt(op *operation) {
 	v := p.volume
 	p.attemptCount++
-	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
+	op.attempt = attempt{number: p.attemptCount, beganAt: v.Now(), startedIndex: len(p.started), isMirrored: v.caller != nil}
 	p.started = append(p.started, op)
 	payload := op.data
 	if op.attachment != nil {

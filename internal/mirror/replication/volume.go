@@ -170,6 +170,8 @@ type guestQueues struct {
 	abortCount uint64
 	// readAbortCount is the latest abortCount that also fails reads.
 	readAbortCount uint64
+	// completedCosts sums the reads and the writes since the latest MeasureBacklog, by block.Op.
+	completedCosts [2]int64
 	freeOperations eventloop.Recycler[operation]
 }
 

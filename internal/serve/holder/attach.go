@@ -300,11 +300,25 @@ func (r *Registry) RemoveURIs(volumeID uint64) {
 	}
 }
 
+func (g *grant) isOwning() bool {
+	return g.IsExclusive && slices.Contains([]grantState{held, loaded, saved, imported}, g.State)
+}
+
+// CountOwners counts the clients that have a volume for themselves.
+func (r *Registry) CountOwners() (count int) {
+	for _, c := range r.clients {
+		if slices.ContainsFunc(c.Grants, (*grant).isOwning) {
+			count++
+		}
+	}
+	return count
+}
+
 // FindOwner returns the client of this node that has the volume with name for itself, or is expected to reconnect.
 func (r *Registry) FindOwner(name string) (owner Identity, exists bool) {
 	for _, c := range r.clients {
 		for _, g := range c.Grants {
-			if g.IsExclusive && g.Name == name && slices.Contains([]grantState{held, loaded, saved, imported}, g.State) {
+			if g.isOwning() && g.Name == name {
 				return c.Identity, true
 			}
 		}

@@ -90,6 +90,20 @@ func Open(options Options) (*Registry, error) {
 	return r, nil
 }
 
+// HasRecordedOwners is CountOwners for a daemon that has no Registry yet. It includes the clients that have exited.
+func HasRecordedOwners(volatile store.VolatileStore) bool {
+	mapped, err := volatile.Map(regionName, regionSize)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = volatile.Unmap(mapped) }() // It fails only for a slice that Map did not return.
+	stored, _ := region(mapped).loadRecord()      // Open reports the error.
+	return (&Registry{clients: stored.Clients}).CountOwners() > 0
+}
+
+// GetLeaseExpiry returns the time of the latest heartbeat that a primary has answered, plus PeerTimeout.
+func (r *Registry) GetLeaseExpiry() time.Duration { return r.region.getLeaseExpiry() }
+
 // storeRecord must precede each call or reply that depends on a change.
 func (r *Registry) storeRecord() {
 	r.region.storeRecord(record{Clients: r.clients, SupersededVMs: r.vms.superseded})

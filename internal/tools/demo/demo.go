@@ -32,7 +32,7 @@ const (
 	writeRatePerCPU = 2500
 	memoryDirectory = "/dev/shm"
 	requiredSpace   = 2 << 30
-	// takeoverAllowance extends the second load, so that the guests also run on the survivor.
+	// takeoverAllowance extends the last load, so that the guests also run on the survivor.
 	takeoverAllowance = 4 * time.Second
 	waitTimeout       = 2 * time.Minute
 	pollInterval      = 50 * time.Millisecond
@@ -45,7 +45,7 @@ type Options struct {
 	// ParentDirectory receives the temporary directory. Empty means /dev/shm if
 	// it has space, since two copies on one disk halve its rate, and otherwise os.TempDir.
 	ParentDirectory string
-	// Duration and WriteRate describe each of the two loads.
+	// Duration and WriteRate describe each load.
 	Duration  time.Duration
 	WriteRate int
 	Output    io.Writer
@@ -55,6 +55,7 @@ type Options struct {
 type Summary struct {
 	Load            guest.Result      `json:"load"`
 	Divergence      divergence.Report `json:"divergence"`
+	RoleChangeLoad  guest.Result      `json:"role_change_load"`
 	FailoverLoad    guest.Result      `json:"failover_load"`
 	TakeoverSeconds float64           `json:"takeover_seconds"`
 	RejoinSeconds   float64           `json:"rejoin_seconds"`
@@ -98,6 +99,7 @@ func Run(ctx context.Context, options Options) (_ Summary, err error) {
 		{fmt.Sprintf("Run %d guests that change their buffers in flight, at %d writes/s", volumeCount, d.WriteRate), d.runLoad},
 		{"Compare the two copies", d.compareCopies},
 		{"Flip one bit in node b's image, and verify again", d.damageAndRepair},
+		{"Move the role to node b and back under load", d.moveRole},
 		{"Kill the primary under load", d.failOver},
 		{"Restart node a, and compare the copies", d.rejoin},
 	}
@@ -170,10 +172,24 @@ func (d *demo) verify(ctx context.Context, node block.NodeID, scope admin.Scope)
 	return result, reports, err
 }
 
+func (d *demo) moveRole(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		d.summary.RoleChangeLoad, err = d.runGuests(ctx, d.Duration, "--any-initial-data", "--seed=2")
+		return err
+	})
+	group.Go(func() error { return d.switchOverAndBack(ctx) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	d.printLine("No guest lost its connection, and every read was correct. The longest stall was %.0f ms.", d.summary.RoleChangeLoad.LongestStallMs)
+	return nil
+}
+
 func (d *demo) failOver(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		d.summary.FailoverLoad, err = d.runGuests(ctx, d.Duration+takeoverAllowance, "--any-initial-data", "--seed=2", "--failover-dir", d.configs[block.NodeB].RunDirectory)
+		d.summary.FailoverLoad, err = d.runGuests(ctx, d.Duration+takeoverAllowance, "--any-initial-data", "--seed=3", "--failover-dir", d.configs[block.NodeB].RunDirectory)
 		return err
 	})
 	group.Go(func() error { return d.killPrimary(ctx) })

@@ -68,15 +68,43 @@ func (d *demo) damageAndRepair(ctx context.Context) error {
 	return nil
 }
 
-// killPrimary sends SIGKILL to node a during the load, and waits for node b to serve.
-func (d *demo) killPrimary(ctx context.Context) error {
+// waitForLoad returns after a third of the measured time.
+func (d *demo) waitForLoad(ctx context.Context) error {
 	_, err := d.waitForStatus(ctx, block.NodeA, "have all guests attached", func(status admin.Status) bool {
 		return !slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return !volume.Attached })
 	})
 	if err != nil {
 		return err
 	}
-	if err := sleep(ctx, warmup+d.Duration/3); err != nil {
+	return sleep(ctx, warmup+d.Duration/3)
+}
+
+// switchOverAndBack repeats a switchover that is refused, as while a busy machine has excluded a node.
+func (d *demo) switchOverAndBack(ctx context.Context) error {
+	if err := d.waitForLoad(ctx); err != nil {
+		return err
+	}
+	for _, node := range []block.NodeID{block.NodeB, block.NodeA} {
+		_, err := d.waitForStatus(ctx, node, "be the primary", func(status admin.Status) bool {
+			if status.Role == admin.Secondary && status.State == admin.InSync {
+				_ = d.nodes[node].Switchover(ctx, admin.RoleOnly) // The next status shows the outcome.
+			}
+			return status.Serving && status.WouldTakeOver
+		})
+		if err == nil {
+			d.printLine("Node %s is the primary. The guests stay on node a.", node)
+			err = sleep(ctx, d.Duration/3)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// killPrimary sends SIGKILL to node a during the load, and waits for node b to serve.
+func (d *demo) killPrimary(ctx context.Context) error {
+	if err := d.waitForLoad(ctx); err != nil {
 		return err
 	}
 	text, err := os.ReadFile(d.configs[block.NodeA].PIDPath())

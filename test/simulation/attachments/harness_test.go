@@ -40,6 +40,7 @@ const (
 	peerTimeout, takeoverTimeout = 500 * time.Millisecond, 3 * time.Second
 	ioHoldTimeout                = 15 * time.Second
 	recoveryTimeout              = 90 * time.Second
+	diskTimeout, roleReturnDelay = 2 * time.Second, 20 * time.Second
 	guestSize                    = 256 << 10
 )
 
@@ -255,10 +256,11 @@ func (n *node) startPair() {
 	options := pair.Options{
 		PairName: "pair0", Self: n.id, MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
 		PeerTimeout: peerTimeout, TakeoverTimeout: takeoverTimeout, IOHoldTimeout: ioHoldTimeout,
-		DiskTimeout: 2 * time.Second, VerifyPeriod: time.Hour, Executor: n.control.Executor, LaneCount: 1,
+		DiskTimeout: diskTimeout, VerifyPeriod: time.Hour, Executor: n.control.Executor, LaneCount: 1,
 		NewExecutor: func() eventloop.Executor { return process.NewExecutor() }, LogSize: 1 << 20, Host: pairHost{n},
 		Files: process.FileSystem(), Volatile: process.VolatileStore(), Witness: process.Witness(),
 		Network: n.endpoint.WrapNetwork(), Frontend: &n.exports,
+		DescribeClients: func() pair.Clients { return pair.Clients{VMCount: n.registry.CountOwners()} }, RoleReturnDelay: roleReturnDelay,
 		Checksums: checksum.NewCache(1 << 20), Logger: s.newLogger(n.id),
 		Random: s.NewProcessRandom(), BootID: process.Host.BootID(),
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.Now()) },

@@ -283,6 +283,7 @@ func TestVMsOutliveTheirNodesFailedDisk(t *testing.T) {
 	runHistory(t, nodeA, func(s *simulation, p *process) {
 		p.isIdle = false
 		end := findFault("disk-failure").begin(s, nodeA)
+		s.Hosts[nodeA].Disk.Faults.PathSuffix = "" // A failed image alone moves no role.
 		requireNoError(p.runRequest(block.OpWrite))
 		require(s.getPrimary() == nodeB, "the role has not moved")
 		s.RunFor(3 * takeoverTimeout)

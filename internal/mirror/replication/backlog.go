@@ -1,0 +1,27 @@
+package replication
+
+import (
+	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/lag"
+	"twindisk/internal/mirror/wire"
+)
+
+// MeasureBacklog returns the mirrored writes that each copy has yet to finish, and the requests since the last call.
+func (v *Volume) MeasureBacklog() (sample lag.Sample) {
+	now := v.Now()
+	for _, op := range v.primary.started {
+		if !op.isMirrored || op.header.Type != wire.Write || v.primary.isRestarting {
+			continue
+		}
+		pending := lag.Backlog{Age: now - op.beganAt, Count: 1, Cost: lag.GetCost(int64(len(op.data)))}
+		if op.step == stepWriting {
+			sample.Backlogs[lag.Local].Add(pending)
+		}
+		if !op.call.isDone {
+			sample.Backlogs[lag.Remote].Add(pending)
+		}
+	}
+	sample.ReadCost, sample.WriteCost = v.completedCosts[block.OpRead], v.completedCosts[block.OpWrite]
+	v.completedCosts = [2]int64{}
+	return sample
+}
