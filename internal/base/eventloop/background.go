@@ -86,6 +86,7 @@ func (b *backgroundThread) runTurnLocked(now time.Duration) {
 	l.beginTurnLocked(&b.turn, now)
 	g.mutex.Unlock()
 	l.runTurn()
+	b.turn.runFinalCalls()
 	g.mutex.Lock()
 	if !l.hasInputLocked() {
 		b.isRunning, l.isScheduled = false, false

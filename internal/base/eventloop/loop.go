@@ -50,6 +50,15 @@ type turnInput struct {
 type turnState struct {
 	turnInput
 	deferred []func()
+	// finalCalls holds the arguments of RunAfterTurn.
+	finalCalls []func()
+}
+
+func (t *turnState) runFinalCalls() {
+	for _, call := range t.finalCalls {
+		call()
+	}
+	t.finalCalls = clearSlice(t.finalCalls)
 }
 
 // NewLoop starts a loop.
@@ -159,6 +168,10 @@ func (l *Loop) Call(callback func()) {
 // Defer implements Executor. A callback that a deferred callback defers runs in the same turn.
 func (l *Loop) Defer(callback func()) { l.current.deferred = append(l.current.deferred, callback) }
 
+// RunAfterTurn runs call on the turn's thread, once the loop may have its next turn on another. It is for a system
+// call that rarely blocks, and must not use the loop's state. Only the loop's callbacks may call it.
+func (l *Loop) RunAfterTurn(call func()) { l.current.finalCalls = append(l.current.finalCalls, call) }
+
 // After implements Executor.
 func (l *Loop) After(delay time.Duration, callback func()) {
 	g, now := l.group, readMonotonic()
@@ -214,7 +227,8 @@ func (l *Loop) runTurn() {
 	for index := 0; index < len(turn.deferred); index++ {
 		turn.deferred[index]()
 	}
-	*turn = turnState{turnInput{clearSlice(turn.watchers), clearSlice(turn.callbacks)}, clearSlice(turn.deferred)}
+	turn.turnInput = turnInput{clearSlice(turn.watchers), clearSlice(turn.callbacks)}
+	turn.deferred = clearSlice(turn.deferred)
 	l.current = nil
 }
 

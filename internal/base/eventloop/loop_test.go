@@ -239,3 +239,16 @@ func BenchmarkNow(b *testing.B) {
 		loop.Now()
 	}
 }
+
+func TestLoopRunsWhileACallAfterItsTurnBlocks(t *testing.T) {
+	group, err := NewGroup()
+	require.NoError(t, err)
+	defer group.Close()
+	loop, release := group.NewLoop(), make(chan struct{})
+	defer loop.Close()
+	defer close(release)
+	for range 3 {
+		loop.Call(func() { loop.RunAfterTurn(func() { <-release }) })
+	}
+	loop.Call(func() {})
+}

@@ -115,14 +115,25 @@ func (w *worker) runTurn(loop *Loop) {
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
+	expectsInput := loop.expectsInput
 	loop.endTurnLocked(w.now)
+	if len(w.turn.finalCalls) > 0 {
+		mustInterrupt := w.state == detached && !g.ready.isEmpty() && g.claimInterrupt()
+		g.mutex.Unlock()
+		if mustInterrupt {
+			g.poller.interrupt()
+		}
+		w.turn.runFinalCalls()
+		w.now = readMonotonic()
+		g.mutex.Lock()
+	}
 	if w.state == detached {
 		w.rejoinWorkers()
 		return
 	}
 	g.policy.recordTurnEnd(w.now, w.now-w.turnStart, w.state == inBulkTurn)
 	g.leaveTurn(w, polling)
-	if loop.expectsInput {
+	if expectsInput {
 		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now)
 	}
 	if w.spinner.IsRescheduleDue(w.now) { // A saturated worker never spins.

@@ -77,6 +77,8 @@ type aioQueue struct {
 	onSubmit          func()
 	// backlog holds the files that have waiting requests.
 	backlog fifo.Queue[*aioShare]
+	// spareBatch is nil while the latest batch is being submitted.
+	spareBatch atomic.Pointer[aioBatch]
 }
 
 // aioShare is one file's part of an aioQueue.
@@ -194,32 +196,52 @@ func (q *aioQueue) schedule(share *aioShare) {
 // submitWaiting takes one request from each file in turn, as long as the files may take slots.
 func (q *aioQueue) submitWaiting() {
 	q.isSubmitScheduled = false
-	for {
-		var controls [aioBatchSize]*aioControlBlock
-		count := 0
-		for skippedCount := 0; count < len(controls) && skippedCount < q.backlog.Len(); {
-			share := q.backlog.Pop()
-			if !q.mayTakeSlot(share) {
-				skippedCount++
-			} else if r := share.waiting.pop(); q.assignSlot(r) {
-				controls[count] = &r.control
-				count++
+	var batch *aioBatch
+	for skippedCount := 0; skippedCount < q.backlog.Len(); {
+		share := q.backlog.Pop()
+		if !q.mayTakeSlot(share) {
+			skippedCount++
+		} else if r := share.waiting.pop(); q.assignSlot(r) {
+			if batch == nil {
+				batch = q.takeBatch()
+				q.loop.RunAfterTurn(batch.onSubmit)
 			}
-			share.isScheduled = false
-			q.schedule(share)
+			batch.controls = append(batch.controls, &r.control)
 		}
-		if count == 0 {
-			return
-		}
-		for remaining := controls[:count]; len(remaining) > 0; {
-			accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context.id, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
-			if errno != 0 { // The error belongs to the first request.
-				q.refuse(q.context.freeSlot(remaining[0].slot), errno)
-				accepted = 1
-			}
-			remaining = remaining[accepted:]
-		}
+		share.isScheduled = false
+		q.schedule(share)
 	}
+}
+
+// aioBatch is submitted outside its loop, because io_submit blocks on a frozen file system or a hung journal.
+// The loop also runs the volume's front ends, whose requests must then reach the peer.
+type aioBatch struct {
+	controls []*aioControlBlock
+	onSubmit func()
+}
+
+func (q *aioQueue) takeBatch() *aioBatch {
+	if batch := q.spareBatch.Swap(nil); batch != nil {
+		return batch
+	}
+	batch := &aioBatch{}
+	batch.onSubmit = func() { q.submitBatch(batch) }
+	return batch
+}
+
+func (q *aioQueue) submitBatch(batch *aioBatch) {
+	for remaining := batch.controls; len(remaining) > 0; {
+		count := uintptr(min(len(remaining), aioBatchSize))
+		accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context.id, count, uintptr(unsafe.Pointer(&remaining[0])))
+		if errno != 0 { // The error belongs to the first request.
+			q.refuse(q.context.freeSlot(remaining[0].slot), errno)
+			accepted = 1
+		}
+		remaining = remaining[accepted:]
+	}
+	clear(batch.controls)
+	batch.controls = batch.controls[:0]
+	q.spareBatch.Store(batch)
 }
 
 // mayTakeSlot refuses only a file that holds a slot, whose completion brings the next attempt.
@@ -266,7 +288,7 @@ func appendVectors(vectors []unix.Iovec, buffers ...[]byte) []unix.Iovec {
 // refuse ends a request that has not started.
 func (q *aioQueue) refuse(r *request, errno unix.Errno) {
 	r.aioResult, r.isRefused = -int64(errno), true
-	q.loop.Defer(r.onSlotFreedFn)
+	q.loop.Post(r.onSlotFreedFn)
 }
 
 func (r *request) onSlotFreed() {
