@@ -57,6 +57,21 @@ func TestLongQueueDelayAddsOneWorker(t *testing.T) {
 	}
 }
 
+func TestBackgroundWorkAddsNoWorker(t *testing.T) {
+	g, first := newModelGroup(t, 500*microsecond)
+	g.NewLoop().scheduleLocked(first.now-time.Second, backgroundSlack+1)
+	require.Nil(t, g.recordTurnStart(first))
+	g.leaveTurn(first, polling)
+
+	first.now = readMonotonic()
+	loop, load := g.ready.take(first, first.now), g.policy.meanSmallDuration
+	loop.pending.callbacks = append(loop.pending.callbacks, func() { time.Sleep(idleGap) })
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	first.runTurn(loop)
+	require.Less(t, g.policy.meanSmallDuration, load)
+}
+
 func TestWorkerRetiresOnlyIfAnotherPollsSoon(t *testing.T) {
 	g, first := newModelGroup(t, 20*microsecond)
 	second := g.addWorker()

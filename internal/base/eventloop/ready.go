@@ -17,7 +17,9 @@ const (
 	continuationSlack time.Duration = 0
 	// requestSlack is for guests' new requests, for timers, and for a loop that has just had a turn.
 	requestSlack = 100 * time.Microsecond
-	maxSlack     = time.Second
+	// A turn whose input has more than backgroundSlack fills idle time, so it never keeps a further worker awake.
+	backgroundSlack = 2 * requestSlack
+	maxSlack        = time.Second
 )
 
 // readyQueue holds the loops that have input, in the order of their due times. The group's mutex guards it.
@@ -66,10 +68,10 @@ func (q *readyQueue) take(w *worker, now time.Duration) *Loop {
 	return nil
 }
 
-// getDelay returns the time for which the first loop has waited, not counting a deferrable post's delay.
+// getDelay returns the time for which the first loop has waited, or 0 unless a guest waits for it.
 func (q *readyQueue) getDelay(now time.Duration) time.Duration {
-	if q.isEmpty() {
+	if q.isEmpty() || q.loops[0].slack > backgroundSlack {
 		return 0
 	}
-	return now - q.loops[0].readyTime - max(0, q.loops[0].slack-requestSlack)
+	return now - q.loops[0].readyTime
 }

@@ -106,6 +106,7 @@ func (w *worker) runTurn(loop *Loop) {
 		w.offloadTurn(loop)
 		return
 	}
+	isBackground := loop.slack > backgroundSlack
 	loop.beginTurnLocked(&w.turn, w.now)
 	added := g.recordTurnStart(w)
 	g.mutex.Unlock()
@@ -131,7 +132,11 @@ func (w *worker) runTurn(loop *Loop) {
 		w.rejoinWorkers()
 		return
 	}
-	g.policy.recordTurnEnd(w.now, w.now-w.turnStart, w.state == inBulkTurn)
+	duration := w.now - w.turnStart
+	if isBackground {
+		duration = 0
+	}
+	g.policy.recordTurnEnd(w.now, duration, w.state == inBulkTurn)
 	g.leaveTurn(w, polling)
 	if expectsInput {
 		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now)
