@@ -24,3 +24,5 @@ and an outage under load nearly always leaves a record that was never applied.
 **Narrower in 0.5.0, and still open.** A listed node holds every acknowledged write after a power loss, so an outage no longer causes a long resync. The old script passed for that reason alone, and the bug was taken for closed.
 But a rebooted node may not exclude its peer until the resync of the open records has ended. That takes a few disk operations, even if there are none. The script now leaves a write open and slows the secondary's disk, and the primary again does not serve.
 `TestPairRecoversWhenSecondaryDiesAgainAfterOutage` in test/recovery shows that it serves alone after that resync, and that no write is lost in either case.
+
+**Closed as a stated wait,** and not fixed. The rebooted primary is in the state that it would have if the peer had never returned, and the table above shows why it cannot choose. [The guarantees](../../docs/reference/guarantees.md) list the wait. The script is removed.

@@ -15,7 +15,9 @@ In 10793*, from an earlier run, the simulated operator promotes a node without r
 
 ## Outcomes that the oracle accepts, and that could be better
 
-- **A read error of the log at a start counts as its loss,** even if it passes, unless the node is listed alone. That costs a full comparison. Beside a storage fault of the peer or the witness, it costs a forced promotion, and the blocks with a lost checksum. It caused 4 of 17 failures in 7,025 seeds.
+- **Fixed: a read error of the log at a start counted as its loss,** even if it passed. That cost a full comparison, and beside a storage fault of the peer or the witness a forced promotion. It caused 4 of 17 failures in 7,025 seeds.
+  The start now retries for 10 s, during which the peer may take over. `TestTransientReadErrorOfLogsAtStartNeedsNoOperator`.
 - **A rolled-back node is readmitted although its source cannot read its checksums.** If the source then fails, those blocks stay unreadable until `repair --accept-loss`, although both copies are intact. `TestReadFailsWithUnreadableChecksumsBesideRestoredPeer` has that history.
+  Refusing the readmission was not built: one bad sector of a checksum table would then keep the whole node excluded.
 - **FUA closed no record in sync.** Fixed: a FUA write is now a write and a flush.
 - **A scan reads every `bad` block, holes too,** so a sparse volume that has lost its checksums is read in full.

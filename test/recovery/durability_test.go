@@ -69,7 +69,7 @@ func TestPairRecoversWhenSecondaryDiesAgainAfterOutage(t *testing.T) {
 			p.StartNodes(pairtest.Nodes...)
 			require.Equal(t, nodeA, p.waitUntilServing())
 			if isInResync {
-				p.KillNodes(nodeB) // The primary may then wait for it, which is the known issue S12.
+				p.KillNodes(nodeB) // The primary may then wait for it, as the guarantees state.
 			} else {
 				p.AwaitInSync()
 				p.KillNodes(nodeB)
