@@ -49,11 +49,32 @@ and the earlier tests of those cases pass unchanged with the features hidden. Tw
 |---|---|---|
 | The kill of the source's daemon crashed a VM on NBD, in 3 of 7 runs | The next check sent `migrate_cancel` just as the final pause began. QEMU 7.2 then seems to resume the VM with inactive disks; its message was not captured | The first check sets the downtime limit to 0, and the second cancels. `pause-before-switchover` would add the hook's polling to every pause |
 | A killed command rebooted a VM whose source had offered its volumes | The destination loaded the state between the decision to discard it and its kill, so its source had ended too | The node fences the destination first, so its `Load` fails |
+| A `receive` of `qemu-vms` failed without a message, once in several hundred migrations | By reading: a check wrote to the monitor before QEMU had opened it, and then held its lock while it waited | No check uses the monitor while `receive` runs. The failure was not reproduced, before or after |
 | By reading: a silent destination leaves its source paused until TCP gives up | | The source's node cancels a migration after 8 s without its peer |
 | By reading: a run directory that outlasts the boot keeps every VM off | The hooks' files and the list of processes were not bound to the boot | The list is, and at a boot's first check no earlier exit counts |
 
+After those fixes all 88 cases passed once. A guest rebooted in 12 of the first 68, each time after its own server had been lost, paused or without a daemon.
+
+## The pause
+
+The nodes log how long an offer, a load and a claim take. Their sum leaves out QEMU's other D-Bus calls, about 4 ms in the prototype, and the vhost-user handshake. The guests are emulated, with 128 MiB, and the host was busy in every run.
+
+| Other load | Migrations of each guest | Its writes' p50 | Sum on vhost-user: p50, max | On NBD |
+|---|---|---|---|---|
+| 200 writes/s, 32 CPUs | 6 | 0.6 ms | 1.8, 3.5 ms | 2.0, 6.5 ms |
+| 200 writes/s, 10 CPUs | 6 | 1.2 ms | 4.1, 4.8 ms | 3.9, 8.6 ms |
+| `peak-4k`, 10 CPUs | 6 | 3.1 ms | 6.7, 48.6 ms | 13.2, 36.2 ms |
+| `peak`, 10 CPUs, which did not carry it: its p99 was 50 s | 12 | 187 ms | 34, 53 ms | 40, 59 ms |
+| 1,000 writes/s under libvirt, at a load average of 250 to 330 on 22 CPUs | 40 | 99 ms | 66, 798 ms | 50, 733 ms |
+
+No guest saw an error or a wrong byte. **The target of 20 ms beside `peak` is not shown.** Two runs of 40 migrations on 32 CPUs were cut off at 160 s, before they printed anything: a migration takes about 4 s with its checks.
+If it is missed on a quiet host, try these first: the control loop runs in the background while the node is busy, and an offer flushes before it stores the save ID, which flushes again.
+
+Both servers were rebooted in turn under 40 Linux guests and libvirt, at a load average of about 280, and no guest rebooted. The switchovers took 98 and 90 s.
+
 ## Limits
 
+- libvirt's connection was a Unix socket in every run. The default, SSH, has not run, nor has any KVM guest.
 - While a node's disk has failed, its commands reach the primary over the forwarding connection, which carries none the other way. So `vms migrate` and `vms stop NAME` for its VMs must run on that node.
 - A VM of `qemu-vms` from 0.4.0 has no monitor that answers, and migrates only after its next start.
 - `qemu-vms` shows a paused VM as running, and a QEMU that ends itself with an error as off.
