@@ -25,6 +25,8 @@ const (
 	writeBackRetryDelay = 500 * time.Millisecond
 	// A pass lets guests' requests run after each step of up to writeBackDepth writes, or of stepBlockCount blocks.
 	writeBackDepth, stepBlockCount = 2, 8
+	// Both limits are multiplied by backlogFactor once half of a share is used, since writes then wait for the pass.
+	backlogFactor = 16
 	// maxRunBlockCount bounds the adjacent payloads of one write.
 	maxRunBlockCount = 16
 )
@@ -46,7 +48,7 @@ type writeBack struct {
 	lock task.Mutex
 	// unsubmitted is the rest of the running writeRuns, whose step has the first opCount of ops.
 	unsubmitted           []*payload
-	ops                   [writeBackDepth]store.Op
+	ops                   [backlogFactor * writeBackDepth]store.Op
 	opCount, pendingCount int
 	onStepDone            func()
 	scratch               []*payload
@@ -183,7 +185,11 @@ func (r *Replica) writeRuns(t *task.Task, list []*payload) (err error) {
 func (r *Replica) submitStep(done func()) {
 	w, blockCount := &r.writeBack, 0
 	w.onStepDone = done
-	for w.opCount = 0; w.opCount < len(w.ops) && blockCount < stepBlockCount && len(w.unsubmitted) > 0; w.opCount++ {
+	factor := 1
+	if r.Image.payloads.usedCount > r.store.getVolumeShare()/2 || r.store.payloadCount.Load() > r.store.getNodeShare()/2 {
+		factor = backlogFactor
+	}
+	for w.opCount = 0; w.opCount < factor*writeBackDepth && blockCount < factor*stepBlockCount && len(w.unsubmitted) > 0; w.opCount++ {
 		op, list := &w.ops[w.opCount], w.unsubmitted
 		if op.OnDone == nil {
 			op.OnDone = w.handleWrite
