@@ -23,7 +23,7 @@ Two rules came from tests, and not from the model:
 
 All runs are of `bench/compare.sh` on an otherwise idle 32-vCPU AMD EPYC machine, with the systems in turn. They last 4 s, which is short: differences under 20% mean little. Each cell lists every run, in µs.
 
-The final settings have not been timed together, nor against QEMU.
+The final settings were timed together only in the last table. The rows `uniform`, `commit` and `full` have not been timed.
 
 ### The threshold
 
@@ -61,6 +61,19 @@ On tmpfs and private disks the payload path does not improve the p99 of `peak`, 
 
 The delay cannot grow much: an idle volume's image must be complete within 100 ms.
 In a profile of T1's primary at 20 ms, write-back took 10% of the CPU time, the payloads in memory 3.5%, and the larger appends 2.5%.
+
+### A backlog
+
+Under saturation the share is full, and a base-path write over a payload waits for the running pass. So a pass takes steps that are 16 times as large once half of a share is used. These runs last 2 s.
+
+| T6-volume | 1,000 writes/s | p99 |
+|---|---|---|
+| 0.4.0 | 82, 75, 77 | 2,449, 2,763, 2,312 |
+| The base path | 74, 81, 81 | 3,369, 2,515, 3,197 |
+| Small steps only | 60, 56, 56 | 35,586, 36,143, 21,905 |
+| **Larger steps** | 64, 66, 76 | 3,668, 3,250, 3,156 |
+
+That is 0.86 times 0.4.0's rate, and T6 requires 1.25. A saturated volume gains nothing from payloads, so the next step is to stop logging while it has a backlog.
 
 ## Open
 

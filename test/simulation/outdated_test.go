@@ -73,6 +73,25 @@ func TestFailedImageDegradesOnlyItsVolume(t *testing.T) {
 	}
 }
 
+// The link ends while the write's first block is read, and its second block is the one that the primary has missed.
+func TestOutdatedPrimaryMergesNoMissedBlockAfterLinkLoss(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		c.RunFor(time.Second)
+		requireNoError(c.writeBlocks(c.primary, failedVolume, areaBlocks-1, 1))
+		c.failImage(c.primary, imageFailures["full"])
+		c.RunFor(100 * time.Millisecond)
+		c.delayDisk(c.primary, 20*time.Millisecond)
+		a := c.nodes[c.primary].attachments[failedVolume]
+		write := &block.Request{Op: block.OpWrite, Offset: areaBlocks*block.Size - block.SectorSize, Length: 2 * block.SectorSize}
+		a.Executor.Post(func() { c.submit(a, write, func() {}) })
+		c.RunFor(time.Millisecond)
+		c.Network.ResetRandomConnection()
+		c.RunFor(2 * time.Second)
+		c.requireMissedBlockIsCopied()
+	})
+}
+
 func TestOutdatedReplicaOutlastsRestartsAndRoleChanges(t *testing.T) {
 	for name, interrupt := range map[string]func(c *scenario, faultyNode block.NodeID){
 		"switchover":       func(c *scenario, _ block.NodeID) { requireNoError(c.executeSwitchover(c.primary)) },

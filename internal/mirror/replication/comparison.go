@@ -107,6 +107,9 @@ func (v *Volume) overlapsOpenRecord(blocks rangeset.Range) bool {
 
 // isUndecided reports that blocks must be compared before a guest may see them.
 func (v *Volume) isUndecided(blocks rangeset.Range) bool {
+	if v.caller == nil && v.wasTarget && !v.isStandalone() && !faultpoint.IsActive("detached-target-trusts-image") {
+		return true // The set of blocks that this replica lacks has ended with the link.
+	}
 	isTarget := v.caller != nil && v.comparison.roles[local] != recovery.PeerListed
 	return (v.overlapsOpenRecord(blocks) || isTarget && v.comparison.unsynced.Overlaps(blocks)) && !faultpoint.IsActive("read-uncompared-block")
 }

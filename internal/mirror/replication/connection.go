@@ -172,6 +172,7 @@ func (v *Volume) Detach() {
 		return
 	}
 	l, c, s := v.link, v.caller, v.secondary
+	v.wasTarget = c != nil && v.comparison.roles[local] != recovery.PeerListed
 	v.link, v.caller, v.secondary, v.comparison = nil, nil, nil, comparison{}
 	v.updateWorkingSet()
 	l.close(c != nil && c.hasWrites())

@@ -146,6 +146,8 @@ type Volume struct {
 	linkCount uint64
 	// peerExpectedUntil is peerReturnPeriod after the end of the latest link as the primary, or 0.
 	peerExpectedUntil time.Duration
+	// wasTarget means that the latest link ended while this node served from the peer's replica.
+	wasTarget bool
 
 	comparison comparison
 	outdating
