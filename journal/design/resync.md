@@ -165,3 +165,33 @@ The minimum rate, less the pauses, was also below the guests' 82 MB/s. Such batc
 | **2** | 1.9 to 2.7 s | 5.7 s, at 6.0 ms |
 
 On 8 crowded CPUs, one such resync took 8.7 s after an outage of 8.5 s. S17 and the limit of 1.5 conflict for this load: each copied block costs more than the write that made it dirty.
+
+# A minimum rate
+
+## The problem
+
+Beside any guest, a rebuild or an image check fell to a few percent of the disk's rate, because the guests' p99 was its only limit. Hours with one copy are a worse risk than a higher p99.
+
+## The design
+
+- A resync and an image check are *urgent*. Their floor is a share of the disk, not a rate: a third of the time, or up to eight chunks in flight if chunks are fast. No fixed rate suits both a hard disk and NVMe.
+- `resync set --min-rate` replaces that share. Its chunks bypass the window and continue during the pauses, so the window answers only to what further chunks cost.
+- A rebuild first skips the holes that both nodes have. The estimate then counts only data, and uses the rate of the last 10 to 20 s.
+
+`TestRebuildKeepsMinRateAndEstimatesItsEnd` and the pacer's models show the rates. **No target has been shown on real processes.**
+
+## Measurements
+
+Each is one run, on a machine with far more runnable threads than CPUs.
+
+| `bench/measure.sh SYSTEM rebuild`, on tmpfs | 0.4.0 | 06d51db9 |
+|---|---|---|
+| `idle`, 12 volumes of 1 GiB with 1 GiB of data | 181 MB/s | 271 MB/s |
+| `loaded`, the same beside `peak --rate 3000` | 34 MB/s, at 3.2 times the p99 | Not finished within a minute: [S320](../bugs/S320-hole-pass-delays-loaded-rebuild.md) |
+| `loaded`, 4 volumes of 256 MiB beside `peak --rate 1000` | | 9 MB/s, at 1.7 times the p99 |
+
+On loop devices, the preparation of the images took too long for a run. It wrote scattered blocks into holes at 20 MB/s, which seemed slower than 0.4.0 and was not examined.
+
+## What remains
+
+The rows T13-idle-rebuild and T13-rebuild need a quiet machine, and so do the scripts of S06 and S17. A thick image is zeroed before its rebuild, and so is written twice. An image check has no estimate.
