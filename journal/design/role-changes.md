@@ -45,3 +45,21 @@ Either may repeat old requests, so it must be refused once another client has wr
 | Where is the back-off of the role's return? | In the run directory, and in the heartbeat. No VM outlives a boot | The superblock, which is on the disk that is replaced |
 
 **S375.** With tokens, an NBD tool's negotiation waited while writes were held, and timed out. It now ends after 1 s, and the requests wait for the token (`TestToolConnectsWhileWritesAreHeld`).
+
+**A frozen file system** blocked `io_submit`, and with it the front ends of 6 of 40 volumes, although the peer had taken over. The call now follows the loop's turn (`Loop.RunAfterTurn`).
+A sibling loop would have cost a turn for each submission.
+
+## Measurements
+
+Each is one run of 4 s on ten shared CPUs, at a host load of 110 to 300, so only the stalls say much. The first three precede the payload path.
+
+| Row | Result | Target |
+|---|---|---|
+| `T12-role-change` | 133 ms | 200 ms; the aim of 50 ms is missed |
+| `T12-disk-failure` | 191 ms | 1 s |
+| `T17-4k` | p99 of 7.4 ms local and 11.7 ms forwarded, or 1.58 times. p50 of 0.8 and 2.8 ms | 3 times; the aim is 1.5 |
+| `T12-disk-hang`, by `fsfreeze` | 1,231 ms | 6 s; the aim is 1.5 s |
+
+**Open.** After each of those events, forwarded `peak --rate 10000` on loop devices had a p99 of 0.45 to 1.4 s. Before the hang it was 18 ms.
+The CPUs were probably saturated, since forwarding encrypts the data once more and copies it on the primary, but no profile was taken. Run `T17-peak` on a quiet machine.
+T1 was not compared before and after this work.

@@ -31,4 +31,20 @@ The payload path's rule came from `TestEquallySlowDisksAreNotExcluded`, whose di
 
 - A disk up to about four times slower is named, but stays.
 - A stalled link is found only after `disk_timeout`, since late replies cannot show that the peer's disk is idle.
-- The thresholds were tuned in the simulator and on loop devices, and never on a failing disk.
+- The thresholds were tuned only in the simulator.
+
+## Open: T15 fails
+
+The only run on real devices failed, a minute before the work had to stop:
+
+    SECONDS=4 STORAGE=loop bench/measure.sh bin event slow-b peak --rate 10000
+
+The secondary's loop device got 2,000 IOPS for 10,000 writes a second. Neither node logged an exclusion in about 55 s, and the guests' open-loop p99 reached 44 s. No data was wrong. `slow-a` was never run.
+The cause is unknown, since the run recorded no samples. These are the candidates, the most likely first:
+
+1. The congestion windows hold the queue before the mirror, so no started write gets old. The simulator's scenarios have no windows.
+2. Log batches need few IOPS, so the payload path hides the slowness from the first growth of the queue, and from a probe.
+3. The primary's own backlog reaches 1 s, which disqualifies it as a reference for 30 s.
+
+Next: log each `lag.Sample` during that command. For the first two, compare the disks' own service times and utilization instead of the writes' ages.
+The simulator's `limitDisk` passes, and so does a real secondary whose every write takes 2 s.
