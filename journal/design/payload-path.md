@@ -79,7 +79,5 @@ That is 0.86 times 0.4.0's rate, and T6 requires 1.25. A saturated volume gains 
 
 - A sole node logs no payloads.
 - A FUA write is followed by a flush even if it was logged. That flush needs no disk operation.
-- A stalled image on a *full* file system keeps its payloads in the ring, because its state cannot grow. All volumes then stop once the ring is full.
-- A volume that is lost from the catalog, and whose state is lost too, loses its payloads at a forced promotion.
-- `volume complete` does not ask the witness whether the log is current.
+- [L301](../bugs/L301-complete-replays-restored-log.md), [L302](../bugs/L302-payloads-of-volume-without-state.md) and [S303](../bugs/S303-stalled-image-on-full-disk.md).
 - The floor of each stage has not been measured.
