@@ -17,6 +17,8 @@ The host withheld 0.1 to 0.3 cores, which alone gives a p99 of several milliseco
 | The same with Reno | | 19 | 3.6 | |
 | The same with CUBIC | | 67 | 24 | |
 
+On an otherwise idle machine, single runs of `peak` at 5,000 writes/s had a p99 of 0.63 ms at 0.1%, and of 10.9 ms at 1%. The warning showed 0.86% in a run at 1%.
+
 ## Decision
 
 The option is set on every connection between the nodes. The kernel also shortens its delayed acknowledgements to less than that timeout, so they cause no retransmission.

@@ -60,6 +60,28 @@ A loop no longer waits for its previous worker while that is in another turn. A 
 The wrong guess was that the order would shorten the tail as much as the median. A busy period is as long in any order.
 Submitting in the same turn took the slot p99 on private disks from 2,287 to 2,053, on a slow host. Sending three TLS records at a time, so that each send is one packet, took that of `peak` from 474 to 451, with payloads from 699 to 658, and over NBD from 504 to 500.
 
+**Background turns count neither as load nor as a queue.** With write-back, `peak-4k` crossed the limit for a second worker now and then, whose cache misses then held the load above it.
+The primary took 1.43 cores for a slot p99 of 264, and now 1.11 for 244. One worker alone had 242, and two 233. Discounting all turns beside a second worker by a quarter gave 1.06 cores and 266.
+
+## Against 0.4.0 and QEMU
+
+Single runs of 3 to 5 s on one Zen 3 machine, with payloads of up to 64 KiB, and before the rule for background turns. Cores include the kernel's threads.
+
+| Row | Measure | QEMU | 0.4.0 | Now |
+|---|---|---|---|---|
+| T1 | p99; write plus flush; cores | 563; 1,143; 3.18 | 342; 618; 2.01 | 208; 246; 2.02 |
+| T2 | The same | 790; 1,279; 4.00 | 470; 753; 3.95 | **501; 833; 4.01** |
+| T2, another machine, without payloads | The same | 800; 1,354; 3.97 | 692; 1,179; 4.12 | 503; 871; 3.86 |
+| T4-peak | p99 | 879 | 600 | 575 |
+| T6-private | Writes/s; cores; p99 | | 113,000; 12.7; 19,448 | 143,000; 12.6; **134,480** |
+| T6-volume | Writes/s; p99 | | 81,000; 2,605 | **59,000; 34,079** |
+| T7-40 | The primary's cores | | 4.71 | 4.40 |
+| T14-1q | Reads/s | | 229,000 | **201,000** |
+| Two CPUs, `peak-4k` at 10,000/s | p50; p99; cores | | 417; 5,788; 0.87 | 335; 6,058; 0.89 |
+
+**`peak` misses half of QEMU's p99, and a lead over 0.4.0 is not established.** The losses in T6 and T14 are not traced. One volume reaches 14,000 of T7's 15,300 writes a second.
+A small write's turns took 32 + 23 µs with tracing and without payloads, against a goal of 20 + 15. Sends, receives and `pwrite` alone are 17 + 15 of those.
+
 ## What lost
 
 | Variant, `peak` | p50, slot p99 without | With | Why not |
@@ -77,6 +99,9 @@ Submitting in the same turn took the slot p99 on private disks from 2,287 to 2,0
 | `PREFETCHW` in place of loads | 157, 474; 349, 1,064 | 162, 492; 315, 971 | Not repeatable |
 | Huge pages for the buffer pool, with payloads: tmpfs; private disks | 227, 658; 355, 986 | 229, 705; 355, 1,039 | Only the median of 256 KiB gains, by 5 to 7% |
 | No close frames at all, which bounds the gain of sending fewer | 227, 658 | 227, 659 | No gain |
+| With payloads: the primary's log completions are deferrable; the link receives first; it sends at once | 147, 465 | 152, 475; 148, 470; 142, 474 | No gain |
+| A slack of 0 or 100 µs for bulk loops, instead of 50 | 147, 465 | 150, 461; 153, 507 | No gain |
+| Further workers spin twice as long | 147, 465 on 4.06 cores | 141, 435 on 4.26 | More cores than 0.4.0 |
 | Touching a payload's pages before the copy | 20.8 for 128 KiB | 20.1 | The copy is bound by one core's bandwidth |
 
 On private disks, `io_submit` takes a worker 16 to 28 µs, probably because it wakes the loop device's thread. A small write around the p99 there spends 1,010 µs between the secondary's header and its durable log, against 145 for the others.
