@@ -65,7 +65,7 @@ The primary took 1.43 cores for a slot p99 of 264, and now 1.11 for 244. One wor
 
 ## Against 0.4.0 and QEMU
 
-Single runs of 3 to 5 s on one Zen 3 machine, with payloads of up to 64 KiB, and before the rule for background turns. Cores include the kernel's threads.
+Single runs of 3 to 5 s on one Zen 3 machine, with payloads of up to 32 KiB, and before the rule for background turns. Cores include the kernel's threads.
 
 | Row | Measure | QEMU | 0.4.0 | Now |
 |---|---|---|---|---|
@@ -79,7 +79,15 @@ Single runs of 3 to 5 s on one Zen 3 machine, with payloads of up to 64 KiB, and
 | T14-1q | Reads/s | | 229,000 | **201,000** |
 | Two CPUs, `peak-4k` at 10,000/s | p50; p99; cores | | 417; 5,788; 0.87 | 335; 6,058; 0.89 |
 
-**`peak` misses half of QEMU's p99, and a lead over 0.4.0 is not established.** The losses in T6 and T14 are not traced. One volume reaches 14,000 of T7's 15,300 writes a second.
+T2 at commit 87ac3f96, three alternated runs of 6 s on a further machine:
+
+| | p99 | Write plus flush | Cores |
+|---|---|---|---|
+| QEMU | 867, 841, 884 | 1,485, 1,372, 1,480 | 3.81, 4.07, 4.23 |
+| 0.4.0 | 568, 579, 643 | 915, 884, 1,060 | 3.98, 3.96, 4.02 |
+| Now | 614, 653, 560 | 978, 1,061, 854 | 4.07, 4.12, 4.02 |
+
+**`peak` misses its targets: 1.06 times 0.4.0's p99 against 0.9, and 0.71 times QEMU's against 0.5.** On tmpfs, payloads of up to 64 KiB cost it 9% of the slot p99 and 0.3 cores, which is what the order gains. The losses in T6 and T14 are not traced. One volume reaches 14,000 of T7's 15,300 writes a second.
 A small write's turns took 32 + 23 µs with tracing and without payloads, against a goal of 20 + 15. Sends, receives and `pwrite` alone are 17 + 15 of those.
 
 ## What lost
