@@ -87,7 +87,7 @@ T2 at commit 87ac3f96, three alternated runs of 6 s on a further machine:
 | 0.4.0 | 568, 579, 643 | 915, 884, 1,060 | 3.98, 3.96, 4.02 |
 | Now | 614, 653, 560 | 978, 1,061, 854 | 4.07, 4.12, 4.02 |
 
-**`peak` misses its targets: 1.06 times 0.4.0's p99 against 0.9, and 0.71 times QEMU's against 0.5.** On tmpfs, payloads of up to 64 KiB cost it 9% of the slot p99 and 0.3 cores, which is what the order gains. The losses in T6 and T14 are not traced. One volume reaches 14,000 of T7's 15,300 writes a second.
+**`peak` misses its targets: 1.06 times 0.4.0's p99 against 0.9, and 0.71 times QEMU's against 0.5.** On tmpfs, payloads of up to 64 KiB cost it 9% of the slot p99 and 0.3 cores, which is what the order gains. [The payload path](payload-path.md) has later figures of T6. The loss in T14 is not traced. One volume reaches 14,000 of T7's 15,300 writes a second.
 A small write's turns took 32 + 23 µs with tracing and without payloads, against a goal of 20 + 15. Sends, receives and `pwrite` alone are 17 + 15 of those.
 
 ## What lost
