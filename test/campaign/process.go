@@ -19,7 +19,7 @@ type process struct {
 	running atomic.Pointer[cluster.Process]
 }
 
-// terminate sends signal, and reports that the process ended without a further SIGKILL.
+// terminate sends signal, and reports that the process ended without a further signal.
 func (p *process) terminate(signal syscall.Signal) bool {
 	running := p.running.Swap(nil)
 	if running == nil {
@@ -31,7 +31,8 @@ func (p *process) terminate(signal syscall.Signal) bool {
 	case <-running.Exited:
 		return true
 	case <-time.After(operationTimeout / 2):
-		_ = running.Kill()
+		_ = running.Signal(syscall.SIGQUIT) // It writes its goroutines to its log.
+		defer time.AfterFunc(operationTimeout/2, func() { _ = running.Kill() }).Stop()
 		<-running.Exited
 		return false
 	}
