@@ -17,6 +17,8 @@ const (
 	awaitingAdmission deviceStage = iota
 	admitted
 	started
+	// completed lasts from the device's OnDone until the front end's Release.
+	completed
 )
 
 // operation is one request on its way to the primary's device. It belongs to one loop at a time.
@@ -75,6 +77,7 @@ func (op *operation) handleAdmit() {
 }
 
 func (op *operation) handleDone() {
+	op.stage = completed
 	if op.feeder != nil {
 		op.feeder.handleDone(op)
 		return

@@ -179,3 +179,30 @@ func TestReleaseCancelsAWaitingRequest(t *testing.T) {
 	}
 	require.Zero(t, a.devices[0].GetStatistics().Waiting)
 }
+
+// A front end releases a request some time after its OnDone (S377).
+func TestDemotionDoesNotRepeatACompletedRequest(t *testing.T) {
+	a, b := newPair(t)
+	heldOnB := b.holdRequests()
+	a.promote()
+	router, request, done := a.routers[0], newRequest(block.OpWrite, 0, 512), make(chan error, 2)
+	request.OnDone = func() { done <- request.Err }
+	router.executor.Post(func() {
+		router.Admit(&request)
+		router.Submit(&request)
+	})
+	require.NoError(t, receive(t, done))
+	a.runTask(a.Demote)
+	b.promote()
+
+	later := a.submit(0, newRequest(block.OpWrite, 512, 512), 1)
+	started := receive(t, heldOnB)
+	require.EqualValues(t, 512, started.Offset, "the completed write is repeated")
+	started.complete(nil)
+	require.NoError(t, receive(t, later).err)
+	router.executor.Post(func() {
+		router.Release(&request)
+		close(done)
+	})
+	require.NoError(t, receive(t, done))
+}
