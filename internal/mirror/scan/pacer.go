@@ -148,7 +148,11 @@ func (p *Pacer) Release(grant Grant) {
 	}
 	switch {
 	case !p.isIdle(now) && !grant.isOwed:
-		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/p.control.getWindow()-1)), stallTimeout)
+		window := p.control.getWindow()
+		if grant.isUrgent && grant.sizeBytes == 0 { // A search for data does not raise the floor.
+			window = max(window, minShare)
+		}
+		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/window-1)), stallTimeout)
 	case duration <= maxIdleChunkDuration:
 		p.idleWindow = min(p.idleWindow+grant.weight, maxWindow)
 	default:
