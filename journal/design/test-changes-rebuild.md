@@ -15,6 +15,7 @@
 | `TestDamageAfterBothLosePower` | It waits up to 1 s for the report to be marked as repaired | `verify run` can end while the image check still reads its repair back |
 | `TestFailedWriteBackKeepsPayloadAndIsRetried` | It reads the image's latest error instead of a callback | A failed write-back no longer fails the node |
 | `pairtest.AwaitWriteBack` | It does not wait while a volume has one copy | A failed image keeps its payloads in the log |
+| The fault point `close-before-copy` | `TestCrashDuringCopyOfOpenBlockCausesNoReport` catches it | Its former test was ported to an outdated replica |
 | The campaign's `failDisk` | While the log is writable, it accepts a volume with one copy instead of an exclusion. The pair must still become able to fail over, with equal images | One failed image no longer excludes its node |
 | `S12-secondary-lost-after-outage.py` | Removed. `TestPairRecoversWhenSecondaryDiesAgainAfterOutage` keeps the history | It is a stated wait |
 

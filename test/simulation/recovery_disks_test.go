@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -268,6 +269,33 @@ func TestPrimaryThatCannotCatchUpServesPeersCopy(t *testing.T) {
 		c.awaitInSyncState()
 		requireNoError(c.readMissedBlock())
 		require(c.record.Primary == c.primary && c.hasOutdatedReplica(), "the record is %+v", c.record)
+		c.requireMissedBlockIsCopied()
+	})
+}
+
+// If the source's record were closed before the copy, the next start would report the primary's old content as damage.
+func TestCrashDuringCopyOfOpenBlockCausesNoReport(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		c.RunFor(100 * time.Millisecond)
+		disk, imagePath := c.Hosts[c.primary].Disk, getImagePath(volumeNames[0])
+		disk.Faults.IsFull, disk.Faults.PathSuffix = true, ".img"
+		isWriting := false
+		disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
+			if path != imagePath || op.Kind != store.Write || op.Offset != areaBlocks*block.Size {
+				return 0
+			}
+			isWriting = true
+			return time.Second
+		}
+		c.startAllocatingWrite()
+		for _, description := range []string{"applying the guest's write", "applying the copy"} {
+			c.waitUntil(5*time.Second, description, func() bool { return isWriting })
+			c.RunFor(50 * time.Millisecond)
+			isWriting = false
+			c.crashAndRestart(c.primary)
+		}
+		disk.Faults.IsFull, disk.GetExtraDelay = false, nil
 		c.requireMissedBlockIsCopied()
 	})
 }
