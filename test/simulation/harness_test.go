@@ -251,6 +251,18 @@ func (s *simulation) start(id block.NodeID) {
 
 // startOn starts a process on host, which may be a clone.
 func (s *simulation) startOn(host *world.Host) *node {
+	n := s.newNode(host)
+	n.run(n.pair.Start, func(err error) {
+		if n.isStarted, n.startErr = err == nil, err; err != nil {
+			s.Tracef("node %s cannot start: %v", n.id, err)
+			s.After(0, n.exit)
+		}
+	})
+	return n
+}
+
+// newNode starts a process on host, and leaves its pair idle.
+func (s *simulation) newNode(host *world.Host) *node {
 	id, process := host.Node, host.StartProcess()
 	n := &node{sim: s, id: id, process: process, attachments: map[string]*attachment{}}
 	options := pair.Options{
@@ -273,12 +285,6 @@ func (s *simulation) startOn(host *world.Host) *node {
 	for _, pool := range options.ListPools() {
 		s.cleanUp = append(s.cleanUp, func() { requireNoError(pool.Close()) })
 	}
-	n.run(n.pair.Start, func(err error) {
-		if n.isStarted, n.startErr = err == nil, err; err != nil {
-			s.Tracef("node %s cannot start: %v", id, err)
-			s.After(0, n.exit)
-		}
-	})
 	return n
 }
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -299,6 +300,43 @@ func TestAdoptedImageHasPayloadOfVolumeThatCatalogHasLost(t *testing.T) {
 		c.forcePromotion(c.primary)
 		requireNoError(c.adoptImage(c.primary))
 		c.requireInImage(c.primary, 0, logged)
+	})
+}
+
+func TestPromotionKeepsPayloadOfVolumeWithoutState(t *testing.T) {
+	runPayloadScenario(t, func(c *scenario) {
+		disk := c.Hosts[c.primary].Disk
+		disk.HoldWrites(coldPath)
+		logged := c.logColdBlock(0)
+		c.crash(c.secondary)
+		c.crash(c.primary)
+		for _, path := range c.listMetadataPaths(c.primary) {
+			if strings.HasPrefix(path, catalogPath) || strings.Contains(path, ".checkpoint") {
+				disk.RemoveFile(path)
+			}
+		}
+		c.start(c.primary)
+		c.RunFor(time.Second)
+		c.forcePromotion(c.primary)
+		require(disk.ContainsBytes(quarantineDirectory, logged), "the payload is not in the quarantine")
+	})
+}
+
+func TestCompletionFromRestoredLogKeepsLaterWrite(t *testing.T) {
+	runPayloadScenario(t, func(c *scenario) {
+		logged := c.logColdBlock(0)
+		disk := c.Hosts[c.primary].Disk
+		c.crash(c.secondary)
+		backup := disk.TakeSnapshot()
+		c.awaitSoleServer(c.primary, 5*time.Second)
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		later := disk.GetDurableBlock(coldPath, 0)
+		c.cutPower(c.primary)
+		c.restoreMetadataFiles(c.primary, backup)
+		c.nodes[c.primary] = c.newNode(c.Hosts[c.primary])
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { _, err := p.CompleteImages(t); return err }))
+		c.requireInImage(c.primary, 0, logged)
+		require(disk.ContainsBytes(quarantineDirectory, later), "the later write is not in the quarantine")
 	})
 }
 

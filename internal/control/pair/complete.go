@@ -1,15 +1,20 @@
 package pair
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/replica"
@@ -30,7 +35,7 @@ func (p *Pair) CompleteImages(t *task.Task) (blockCount int64, err error) {
 	for _, v := range p.listVolumes() {
 		var count int64
 		cause := p.runOnVolume(t, v, func(t *task.Task) (err error) {
-			count, err = v.Replica.CompleteImage(t, isRolledBack)
+			count, err = v.CompleteImage(t, isRolledBack)
 			return err
 		})
 		if blockCount += count; cause != nil {
@@ -46,13 +51,35 @@ func (p *Pair) CompleteImages(t *task.Task) (blockCount int64, err error) {
 // completeUnlistedImages precedes the start of the log, which retires the payloads of the volumes that the catalog has lost.
 // An operator may yet adopt their images.
 func (p *Pair) completeUnlistedImages(t *task.Task, isRolledBack bool) {
+	isCompleted := map[uint64]bool{}
 	_ = p.forEachClosedReplica(t, func(t *task.Task, id uint64) error { // Without the directory, there is no such volume.
 		if err := p.completeUnlistedImage(t, id, isRolledBack); err != nil {
 			p.logger.Error("the image of a volume that the catalog lacks may lack its last writes: see the quarantine",
 				"volume_id", fmt.Sprintf("%016x", id), "error", err)
+		} else {
+			isCompleted[id] = true
 		}
 		return nil
 	})
+	if !faultpoint.IsActive("promotion-drops-unknown-payloads") {
+		p.keepUnknownPayloads(t, isCompleted)
+	}
+}
+
+// keepUnknownPayloads saves the payloads of each other unlisted volume in the quarantine, under the volume's ID.
+func (p *Pair) keepUnknownPayloads(t *task.Task, isCompleted map[uint64]bool) {
+	contents := map[uint64][]divergence.Content{}
+	p.shared.Store.VisitLoggedPayloads(func(id uint64, index int64, content []byte) {
+		if !isCompleted[id] && p.findVolume(id) == nil {
+			contents[id] = append(contents[id], divergence.Content{Offset: index * block.Size, Data: bytes.Clone(content)})
+		}
+	})
+	for _, id := range slices.Sorted(maps.Keys(contents)) {
+		name, now, isKept := fmt.Sprintf("%016x", id), p.shared.WallClock(), false
+		err := t.Offload(func() (err error) { isKept, err = p.shared.Quarantine.Keep(name, contents[id], now); return err })
+		p.logger.Error("the log has writes of an unknown volume, which its image may lack: see the quarantine",
+			"volume_id", name, "block_count", len(contents[id]), "is_kept", isKept, "error", err)
+	}
 }
 
 func (p *Pair) completeUnlistedImage(t *task.Task, id uint64, isRolledBack bool) error {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"errors"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -16,7 +17,7 @@ import (
 func (v *Volume) resolvePayloads(t *task.Task, join Join) {
 	// A log that was restored together with the witness passes table A, and its payloads may replace later writes.
 	if v.shared.Store.MayBeRestored.Load() && !faultpoint.IsActive("replay-keeps-nothing") {
-		v.keepBlocks(t, func(visit func(int64, []byte)) { v.Replica.VisitReplacedBlocks(t, visit) })
+		v.keepReplacedBlocks(t)
 	}
 	v.Replica.AcceptPayloads()
 	if join.getRoles()[remote] != recovery.PeerListed {
@@ -26,6 +27,14 @@ func (v *Volume) resolvePayloads(t *task.Task, join Join) {
 		v.keepRejectedPayloads(t)
 	}
 	v.Replica.DropRejectedPayloads()
+}
+
+// CompleteImage is Replica.CompleteImage for a log that nothing has shown to be current. It first saves the bytes that it replaces.
+func (v *Volume) CompleteImage(t *task.Task, isRolledBack bool) (blockCount int64, err error) {
+	if !isRolledBack && !faultpoint.IsActive("completion-keeps-nothing") && !v.keepReplacedBlocks(t) {
+		return 0, errors.New("cannot keep the bytes that the log would replace: make room in the quarantine directory, or start the node")
+	}
+	return v.Replica.CompleteImage(t, isRolledBack)
 }
 
 // CompleteOrKeepPayloads is Replica.CompleteImage. After an error, it saves the payloads in the quarantine instead.
@@ -40,17 +49,23 @@ func (v *Volume) CompleteOrKeepPayloads(t *task.Task, isRolledBack bool) error {
 
 func (v *Volume) keepRejectedPayloads(t *task.Task) { v.keepBlocks(t, v.Replica.VisitRejectedPayloads) }
 
-// keepBlocks saves the blocks that visitBlocks yields, if the quarantine has room.
-func (v *Volume) keepBlocks(t *task.Task, visitBlocks func(visit func(index int64, content []byte))) {
+func (v *Volume) keepReplacedBlocks(t *task.Task) bool {
+	return v.keepBlocks(t, func(visit func(int64, []byte)) { v.Replica.VisitReplacedBlocks(t, visit) })
+}
+
+// keepBlocks saves the blocks that visitBlocks yields, and reports whether the quarantine had room.
+func (v *Volume) keepBlocks(t *task.Task, visitBlocks func(visit func(index int64, content []byte))) bool {
 	var contents []divergence.Content
 	visitBlocks(func(index int64, content []byte) {
 		contents = append(contents, divergence.Content{Offset: index * block.Size, Data: bytes.Clone(content)})
 	})
 	if len(contents) == 0 {
-		return
+		return true
 	}
-	if isKept, err := v.KeepInQuarantine(t, contents); !isKept {
+	isKept, err := v.KeepInQuarantine(t, contents)
+	if !isKept {
 		v.shared.Logger.Error("cannot keep the blocks in which a restored log differs from the image",
 			"volume", v.name, "block_count", len(contents), "error", err)
 	}
+	return isKept
 }

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"twindisk/internal/base/block"
@@ -183,6 +185,19 @@ func (r *Replica) replayPayloads() {
 	r.writeBack.isSuspended = true
 	if faultpoint.IsActive("write-back-before-table-a") {
 		r.AcceptPayloads()
+	}
+}
+
+// VisitLoggedPayloads passes each payload that OpenStore has found to visit, ordered by volume and block. It precedes Start.
+// visit must not wait.
+func (s *Store) VisitLoggedPayloads(visit func(volumeID uint64, index int64, content []byte)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, volumeID := range slices.Sorted(maps.Keys(s.unreplayed)) {
+		payloads := s.unreplayed[volumeID].payloads.byIndex
+		for _, index := range slices.Sorted(maps.Keys(payloads)) {
+			visit(volumeID, index, payloads[index].content)
+		}
 	}
 }
 
