@@ -79,5 +79,5 @@ That is 0.86 times 0.4.0's rate, and T6 requires 1.25. A saturated volume gains 
 
 - A sole node logs no payloads.
 - A FUA write is followed by a flush even if it was logged. That flush needs no disk operation.
-- [L301](../bugs/L301-complete-replays-restored-log.md), [L302](../bugs/L302-payloads-of-volume-without-state.md) and [S303](../bugs/S303-stalled-image-on-full-disk.md).
+- [L301](../bugs/L301-complete-replays-restored-log.md) and [S303](../bugs/S303-stalled-image-on-full-disk.md).
 - The floor of each stage has not been measured.
