@@ -3,7 +3,8 @@
 #
 # Most tests wait for real timeouts, and suffer from a busy machine. So the simulator, the models
 # and the fault points, which need only CPU time, run before them.
-# The expected failures run last, since some of them fill a disk's queue or a CPU on purpose.
+# Two packages run last, one at a time: test/servers emulates dozens of guests, and some expected
+# failures fill a disk's queue or a CPU on purpose.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -11,12 +12,12 @@ readonly go=${GO:-go}
 read -ra patterns <<<"${PACKAGES:-./...}"
 cpu_count=$(nproc)
 packages=$("$go" list "${patterns[@]}")
-simulator_packages=() batch_packages=() system_packages=() unit_packages=() known_bug_packages=()
+simulator_packages=() batch_packages=() system_packages=() unit_packages=() exclusive_packages=()
 for package in $packages; do
 	case $package in
 	*/test/simulation) simulator_packages+=("$package") ;;
 	*/spec | */spec/* | */test/simulation/* | */test/faultpoint) batch_packages+=("$package") ;;
-	*/test/knownbugs) known_bug_packages+=("$package") ;;
+	*/test/servers | */test/knownbugs) exclusive_packages+=("$package") ;;
 	*/test/campaign) system_packages=("$package" "${system_packages[@]}") ;; # It takes longest.
 	*/test/*) system_packages+=("$package") ;;
 	*) unit_packages+=("$package") ;;
@@ -44,7 +45,7 @@ if ((${#real_time_packages[@]})); then
 	# Each package runs one test per CPU, so more packages at once would only overload the machine.
 	"${command[@]}" -p $((cpu_count < 4 ? cpu_count : 4)) "${real_time_packages[@]}" "$@" || exit_status=1
 fi
-if ((${#known_bug_packages[@]})); then
-	"${command[@]}" "${known_bug_packages[@]}" "$@" || exit_status=1
+if ((${#exclusive_packages[@]})); then
+	"${command[@]}" -p 1 "${exclusive_packages[@]}" "$@" || exit_status=1
 fi
 exit $exit_status

@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/base/block"
+	"twindisk/internal/control/admin"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
@@ -22,6 +25,11 @@ func TestRestartOfPrimaryOnSlowDiskCausesNoFailover(t *testing.T) {
 	p.setDiskFault(nodeA, "")
 	p.StartNodes(nodeA)
 	require.Equal(t, nodeA, p.AwaitInSync())
+	p.WaitUntil("every guest writes again", func() bool {
+		volumes, err := p.GetService(nodeA).GetStatistics(t.Context())
+		require.NoError(t, err)
+		return !slices.ContainsFunc(volumes, func(v admin.VolumeStatistics) bool { return v.Operations[block.OpWrite].Bytes == 0 })
+	})
 	require.Equal(t, term, p.GetStatus(nodeA).Term)
 	guests.Finish()
 }
