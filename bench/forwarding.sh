@@ -1,4 +1,4 @@
-# shellcheck shell=bash disable=SC2154
+# shellcheck shell=bash disable=SC2034,SC2154
 # The loads of measure.sh whose guests stay on node a while the role may leave it. They use its variables and functions.
 
 # The time from the start of a slow disk until its guests are measured.
