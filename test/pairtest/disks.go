@@ -29,7 +29,9 @@ func GenerateData(seed uint64, length int) []byte {
 // openDirect bypasses the page cache, whose write-back could overwrite a node's writes to adjacent blocks.
 func (p *Pair) openDirect(path string) *os.File {
 	for _, node := range Nodes {
-		p.tryAwaitWriteBack(node)
+		if !p.SkipsWriteBack {
+			p.tryAwaitWriteBack(node)
+		}
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_DIRECT, 0)
 	if errors.Is(err, syscall.EINVAL) {

@@ -83,7 +83,9 @@ func GetExecutable() string { return filepath.Join(binaryDirectory, "twindisk") 
 // Pair is a running pair with its witness, under $TMPDIR. Its methods fail the test on any error.
 type Pair struct {
 	Directory, Executable string
-	t                     *testing.T
+	// SkipsWriteBack keeps ReadImage and WriteImage from waiting for complete images, which a steady load prevents.
+	SkipsWriteBack bool
+	t              *testing.T
 }
 
 // CreateDirectory replaces t.TempDir, whose paths can be too long for a socket.

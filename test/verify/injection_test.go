@@ -59,6 +59,7 @@ func TestInjectionsUnderLoad(t *testing.T) {
 		wasDamaged: map[address]bool{}, truncatedAt: map[address]int64{}, reportedCounts: map[string]int{}, overwrittenCounts: map[string]int{},
 	}
 	in.Pair = pairtest.Start(t, volumeCount, in.volumeSize)
+	in.SkipsWriteBack = true
 	for index := range volumeCount {
 		generator, err := workload.NewGenerator(options, index, in.volumeSize)
 		require.NoError(t, err)
