@@ -129,6 +129,27 @@ func TestOutdatedReplicaOutlastsRestartsAndRoleChanges(t *testing.T) {
 	}
 }
 
+// The table of the outdated replica has the checksum of zeros for the missed block, which the truncated image matches.
+func TestOutdatedReplicaWithReplacedImageIsNoSource(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		c.RunFor(time.Second)
+		c.failImage(c.secondary, imageFailures["full"])
+		c.RunFor(time.Second)
+		c.crash(c.secondary)
+		c.cutPower(c.primary)
+		c.Hosts[c.secondary].Disk.Faults.IsFull = false
+		c.Hosts[c.secondary].Disk.TruncateFile(getImagePath(failedVolume), areaBlocks*block.Size)
+		c.Hosts[c.primary].Disk.Wipe()
+		c.start(nodeA)
+		c.start(nodeB)
+		c.RunFor(30 * time.Second)
+		for _, id := range bothNodes {
+			require(!c.getStatus(id).Serving, "node %s serves without the missed write", id)
+		}
+	})
+}
+
 // loseCurrentReplica returns once the node with the outdated replica serves alone.
 func (c *scenario) loseCurrentReplica(faultyNode block.NodeID) {
 	c.failImage(faultyNode, imageFailures["write errors"])

@@ -33,7 +33,7 @@ func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) er
 			return err
 		}
 	}
-	if rejectsPayloads(condition) {
+	if rejectsPayloads(condition) || rejectsPayloads(combineConditions(r.state.Condition, condition)) {
 		r.writeBack.lock.Lock(t)
 		defer r.writeBack.lock.Unlock()
 	}
@@ -49,15 +49,25 @@ func rejectsPayloads(condition volumestate.Condition) bool {
 	return (condition == volumestate.RolledBack || condition == volumestate.NeverCopied) && !faultpoint.IsActive("replay-rolled-back-log")
 }
 
-// applyCondition changes only the memory. A further defect does not hide a worse one.
+// combineConditions returns the condition that follows previous, so that a further defect does not hide a worse one.
+func combineConditions(previous, added volumestate.Condition) volumestate.Condition {
+	isEither := func(condition volumestate.Condition) bool { return previous == condition || added == condition }
+	switch {
+	case added == volumestate.Current:
+		return added
+	case isEither(volumestate.NeverCopied):
+		return volumestate.NeverCopied
+	case isEither(volumestate.RolledBack):
+		return volumestate.RolledBack
+	case isEither(volumestate.Outdated) && isEither(volumestate.ImageReplaced) && !faultpoint.IsActive("replaced-image-hides-outdated"):
+		return volumestate.RolledBack // ImageReplaced would vouch for a table that lacks the missed writes.
+	}
+	return added
+}
+
+// applyCondition changes only the memory.
 func (r *Replica) applyCondition(condition volumestate.Condition) {
-	previous := r.state.Condition
-	if condition == volumestate.Outdated && previous == volumestate.ImageReplaced {
-		condition = previous
-	}
-	if condition != volumestate.Current && (previous == volumestate.NeverCopied || previous == volumestate.RolledBack && condition != volumestate.NeverCopied) {
-		condition = previous
-	}
+	condition = combineConditions(r.state.Condition, condition)
 	r.state.Condition, r.state.HasForeignContent = condition, r.state.HasForeignContent && condition == volumestate.NeverCopied
 	r.condition.Store(uint32(condition))
 	if NeedsFullComparison(condition) {
