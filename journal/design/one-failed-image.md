@@ -37,3 +37,8 @@ With an image failure and one restore, the model has 4.3 million states, and non
 - Verify skips the volume, so its only copy is checked only by reads.
 - On an outdated primary, a write is followed by a flush, and a read of a dirty block takes two round trips.
 - With `degraded_writes = "refuse"`, a write that one image fails is failed at once.
+
+## Reads of an outdated primary are slow
+
+Each read of a missed block, also for the edge of a partial write, is a whole reconciliation: it syncs the failed image, examines both copies, fetches the block, and tries the copy again.
+On an overloaded machine one campaign's volume fell from about 120 to 35 requests a second, and a burst outlasted the campaign's timeout. A guest's read could skip the sync and the copy. That was not built.
