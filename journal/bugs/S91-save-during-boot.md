@@ -15,3 +15,5 @@ The save then stops no device, so it has QEMU's old index.
 - To undo the fix for L124: that bug writes wrong bytes unnoticed, whereas this one loses the memory of a VM that is booting, and leaves its disk intact.
 
 **Expected failure.** `S91-save-during-boot.py` shows it, with QEMU's reconnection slowed to 5 s. Without the DIMM, the save is restored.
+
+**Since the fix for [L261](L261-save-after-unclean-queue-stop.md)** the save fails, in 6 of 6 runs, instead of its restore. The expected failure now looks for that.

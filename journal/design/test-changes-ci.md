@@ -7,3 +7,6 @@
 | `TestInterruptedConversionEndsWithoutLegacySums` | It waits for the image checks before each damage | The first damage starts an image check, which found and repaired the second before `verify run` did, in 2 of 53 runs. The first guess, a kill between a repair and its report, was wrong: a pause of 2 s there changed nothing |
 | `TestRestartOfPrimaryOnSlowDiskCausesNoFailover` | It waits until every guest has written after the restart | It requires a write of each of 12 guests, but let them run for only about a second, at 120 writes/s in all and unevenly. One had none in a run on a busy machine |
 | `TestInjectionsUnderLoad` | It reads and damages the images without waiting for write-back, as before the payload path | Under its steady load each access waited for up to 10 s, and the test did not end |
+| `S91-save-during-boot.py` | It expects the save to fail, and no longer the restore | The bug is still open, and shows one step earlier |
+
+`TestClientsThatNeverReadLeaveOtherVolumesAlone` failed through the product, and is unchanged. The release of a token cancelled the connection's context, so a stalled client was disconnected without a warning. The first guess, the fallback from AIO to threads, was wrong.

@@ -187,6 +187,12 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn, 
 			refusal = fmt.Errorf("export %.70q: %w", request.Name, err)
 		} else if !request.IsQuery {
 			stopWatching = context.AfterFunc(export.Context, handle.disconnect)
+			// Release ends export.Context too. That is no disconnection, and must not hide the connection's error.
+			release := export.Release
+			export.Release = func(hasDetached bool) {
+				stopWatching()
+				release(hasDetached)
+			}
 		}
 		return export, err
 	}

@@ -2,7 +2,7 @@
 """The node runs as another user than QEMU, as under libvirt. A VM with a DIMM boots Linux, whose driver resets the disk.
 The VM is paused before QEMU has reconnected, and saved after that.
 
-Expected: the save can be restored. --control has no DIMM.
+Expected: the VM can be saved and restored. --control has no DIMM.
 """
 import time
 
@@ -39,7 +39,11 @@ def run_scenario():
     guest.run_monitor_command("stop")
     wait_until(lambda: not is_disconnected(guest), 20, "QEMU reconnects")
     time.sleep(1)
-    guest.save_state(save_path)
+    try:
+        guest.save_state(save_path)
+    except RuntimeError:
+        record_violation(f"the save has failed: {guest.lines}")
+        return
     guest = Guest(pair.directory, initramfs_path, arguments, save_path)
     try:
         guest.resume_restored()
