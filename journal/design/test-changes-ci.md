@@ -10,3 +10,5 @@
 | `S91-save-during-boot.py` | It expects the save to fail, and no longer the restore | The bug is still open, and shows one step earlier |
 
 `TestClientsThatNeverReadLeaveOtherVolumesAlone` failed through the product, and is unchanged. The release of a token cancelled the connection's context, so a stalled client was disconnected without a warning. The first guess, the fallback from AIO to threads, was wrong.
+
+`TestLatencyCountsFromTheScheduledTime` now runs for 10 s instead of 3, with the same checks. It failed once on a busy machine, probably because the stall outlasted the run: the load generator leaves a stall out of its longest one if that ends after the run. That gap is open.

@@ -152,7 +152,8 @@ func TestMutationReachesTheServer(t *testing.T) {
 func TestLatencyCountsFromTheScheduledTime(t *testing.T) {
 	t.Parallel()
 	daemon, _ := startDaemon(t)
-	wait := startRecordedGuest(t, "--node-dir", daemon.Directory, "--reconnect")
+	// Only a stall that ends within the duration is measured, so that must outlast a slow restart.
+	wait := startRecordedGuest(t, "--node-dir", daemon.Directory, "--reconnect", "--duration=10s")
 	daemon.Kill()
 	time.Sleep(time.Second)
 	daemon.Start()
