@@ -17,4 +17,3 @@
 | `simulation`: `TestStatusNamesSlowDiskThatMakesProgress` | Runs with `RequiresPeer` | Otherwise that disk is now excluded |
 | `knownbugs`: `K20-slow-disk-is-not-excluded.py` | Deleted | Fixed. `TestSlowDiskIsNamedAndExcludedAndRarelyTriesToRejoin` replaces it |
 | `simulation/attachments`: `TestVMsOutliveTheirNodesFailedDisk` | The log fails too | A failed image now stays within its volume |
-| `campaign`: `waitForWrites` | Its 60 s start again once every volume has acknowledged 500 earlier writes | At a load of 190, two volumes with one copy completed 35 requests a second, behind bursts of 5,000. On tmpfs the same wait took 11 s |

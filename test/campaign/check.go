@@ -87,17 +87,12 @@ func (p *pair) isInSyncSince(term uint64) bool {
 // waitForWrites requires every volume to acknowledge a new write.
 func (p *pair) waitForWrites() {
 	countVolumes := p.load.watchWrites()
-	// A new write queues behind a burst, so the timeout starts again after minProgressCount earlier writes.
-	const minProgressCount = 500
-	for p.ctx.Err() == nil && countVolumes() < len(p.load.volumes) {
-		listCounts := p.load.watchWriteCounts()
-		p.waitUntil("every volume acknowledges a new write", func(context.Context) error {
-			if count := countVolumes(); count < len(p.load.volumes) && slices.Min(listCounts()) < minProgressCount {
-				return fmt.Errorf("only %d of %d volumes did, after %v writes", count, len(p.load.volumes), listCounts())
-			}
-			return nil
-		})
-	}
+	p.waitUntil("every volume acknowledges a new write", func(context.Context) error {
+		if count := countVolumes(); count < len(p.load.volumes) {
+			return fmt.Errorf("only %d of %d volumes did", count, len(p.load.volumes))
+		}
+		return nil
+	})
 }
 
 // requireNoWrites requires that no write submitted from now on is acknowledged while during runs.

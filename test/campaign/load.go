@@ -139,24 +139,6 @@ func (l *load) watchWrites() func() int {
 	}
 }
 
-// watchWriteCounts returns a function that lists how many writes each volume has acknowledged since this call.
-func (l *load) watchWriteCounts() func() []int64 {
-	listCounts := func() (counts []int64) {
-		for _, volume := range l.volumes {
-			counts = append(counts, volume.checker.GetCounts().Writes)
-		}
-		return counts
-	}
-	initial := listCounts()
-	return func() []int64 {
-		counts := listCounts()
-		for index := range counts {
-			counts[index] -= initial[index]
-		}
-		return counts
-	}
-}
-
 func (l *load) listViolations() (all []history.Violation) {
 	for _, volume := range l.volumes {
 		all = append(all, volume.checker.ListViolations()...)
