@@ -21,3 +21,5 @@ In 10793*, from an earlier run, the simulated operator promotes a node without r
   Refusing the readmission was not built: one bad sector of a checksum table would then keep the whole node excluded.
 - **FUA closed no record in sync.** Fixed: a FUA write is now a write and a flush.
 - **A scan reads every `bad` block, holes too,** so a sparse volume that has lost its checksums is read in full.
+
+**Not diagnosed.** On 37f0f296, seed 32 of `TestRandomFaultsWithDamagedChecksumFiles` reports a repaired `checksum-mismatch` for a block that the oracle holds to be torn under an open write (`-trace-block vm00:3007`). No read is wrong. On 0335395f the seed passes, perhaps only because it has another history.
