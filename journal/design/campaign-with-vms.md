@@ -29,8 +29,8 @@ The first run found that the clients of a primary with a hung disk waited for go
 ## skip-image-check
 
 The guess in the list of changed tests was right: any mismatch starts the image check too. The guests' first requests met an old block, so the check ran anyway.
-`old-image-idle` keeps them paused. Background verify then finds the blocks within a second, mostly before the campaign has read the images: a wrong image showed in 1 of 19 faults.
-But those reports follow the pair's claim to have checked both images, which the campaign takes as a violation. That showed in the other faults but one.
+`old-image-idle` keeps them paused. Background verify then finds the blocks within a second, mostly before the campaign has read the images: a wrong image showed in 1 of 18 faults, and 16 failed otherwise.
+A further run showed why: those reports follow the pair's claim to have checked both images, which the campaign takes as a violation.
 
 ## Three rules without a test
 
