@@ -17,7 +17,8 @@ Single runs of 5 to 10 s on tmpfs, on an otherwise idle VM with 32 vCPUs of an A
 | Checkpoints without garbage | `peak-4k`, 20,000/s, 200 volumes | 113 | 383 | 1,210 | 1.1 + 1.0 |
 | | The same on 40 volumes | 119; 105 | 461; 453 | | 1.1 + 1.0 |
 
-[The performance page](../../docs/performance.md) has later, alternated runs.
+[The performance page](../../docs/performance.md) has later, alternated runs with 8 GiB touched: a p99 of 2.3 to 6.8 ms on 9.6 cores, against 0.4.0's 3.3 to 5.9 ms on 7.5. **So the payload path costs time at this rate on tmpfs,** as far as single runs can show.
+Writing through at high load was not tried.
 
 ## Neither the log nor the link is the limit
 
