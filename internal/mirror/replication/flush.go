@@ -1,6 +1,9 @@
 package replication
 
 import (
+	"cmp"
+	"slices"
+
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/mirror/wire"
@@ -28,9 +31,42 @@ func (op *operation) isMirroredZeroing() bool { return op.header.Type == wire.Ze
 
 // completeFUA acknowledges op after a flush, so that its record is durably closed on each node.
 func (v *Volume) completeFUA(op *operation) {
-	v.flushAfter(op, !op.isFUA, func(err error) {
+	if !op.isFUA {
+		v.sharedFlush.waiting = append(v.sharedFlush.waiting, op)
+		v.startSharedFlush()
+		return
+	}
+	v.flushAfter(op, false, func(err error) {
 		op.err = err
 		v.resolveReports(op)
+	})
+}
+
+// sharedFlush lets the writes of an outdated primary share their flushes. A flush for each write would put a barrier
+// between any two writes, and so execute them one at a time.
+type sharedFlush struct {
+	// waiting holds the writes that have ended since the running flush began.
+	waiting   []*operation
+	isRunning bool
+}
+
+func (v *Volume) startSharedFlush() {
+	writes := v.sharedFlush.waiting
+	if v.sharedFlush.isRunning || len(writes) == 0 {
+		return
+	}
+	v.sharedFlush = sharedFlush{isRunning: true}
+	newest := slices.MaxFunc(writes, func(a, b *operation) int { return cmp.Compare(a.abortCount, b.abortCount) })
+	abortCount := newest.abortCount
+	v.flushAfter(newest, true, func(err error) {
+		for _, op := range writes {
+			if op.err = err; op.abortCount != abortCount {
+				op.err = v.getRefusal()
+			}
+			v.resolveReports(op)
+		}
+		v.sharedFlush.isRunning = false
+		v.startSharedFlush()
 	})
 }
 

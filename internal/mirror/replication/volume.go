@@ -117,6 +117,8 @@ type Policy struct {
 // Volume is one volume on one node, in either role. Except where a comment says
 // otherwise, only its scheduler's executor may use it.
 type Volume struct {
+	sharedFlush sharedFlush
+
 	*task.Scheduler
 	Replica *replica.Replica
 	// ImageCheck tells when the image must be read in full.
