@@ -1,7 +1,16 @@
-# S305: a volume whose image has failed on the primary is 3 to 5 times slower
+# S305: a volume whose image has failed on the primary is slow
 
-**Found by** the campaign's `failing-syncs-primary`, on a machine at a load average of 190. **State:** open, with no expected failure.
+**Found by** the campaign's `failing-syncs-primary`, on a busy machine. **State:** improved, and not timed against a healthy volume. It has no test of its own.
 
-Two such volumes completed 35 requests a second behind bursts of 5,000, and one acknowledged no new write within the campaign's 60 s. No request failed. On tmpfs the same wait took 11 s.
+Behind bursts of 5,000 writes, such a volume acknowledged no new write within the campaign's 60 s. No request failed. Each row below is a single run of that wait, beside other tests on one disk.
 
-[The note on one failed image](../design/one-failed-image.md) has the probable cause: each read of a missed block is a whole reconciliation. Commit 72ad0bc7 extended the campaign's timeout while writes progress. That made the check weaker, and was reverted.
+| Change | The wait |
+|---|---|
+| None | Over 60 s in two runs of three |
+| The timeout restarts while writes progress (72ad0bc7) | Reverted: it made the check weaker |
+| A guest's read skips the copy to the failed image | Still over 60 s. The stacks had shown only such copies, so this was the first guess |
+| Writes also share their flushes | 22 s |
+
+**Cause.** Only the secondary's copy counts, so each write was followed by a flush of its own, which is a barrier. The writes therefore ran one at a time. Now one flush serves all writes that have ended while the previous one ran.
+
+**What remains.** Each write still tries the failed image, and each read of a missed block examines both copies before it fetches one.

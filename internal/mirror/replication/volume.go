@@ -117,8 +117,6 @@ type Policy struct {
 // Volume is one volume on one node, in either role. Except where a comment says
 // otherwise, only its scheduler's executor may use it.
 type Volume struct {
-	sharedFlush sharedFlush
-
 	*task.Scheduler
 	Replica *replica.Replica
 	// ImageCheck tells when the image must be read in full.
@@ -163,6 +161,8 @@ type Volume struct {
 	// activeCount counts started operations and tasks, and changed announces their end.
 	activeCount, peerRequestCount int
 	changed                       task.Condition
+
+	sharedFlush sharedFlush
 }
 
 // guestQueues holds the guests' operations until they reach the primary.
