@@ -41,4 +41,4 @@ With an image failure and one restore, the model has 4.3 million states, and non
 ## Reads of an outdated primary are slow
 
 Each read of a missed block, also for the edge of a partial write, is a whole reconciliation: it syncs the failed image, examines both copies, fetches the block, and tries the copy again.
-On an overloaded machine one campaign's volume fell from about 120 to 35 requests a second, and a burst outlasted the campaign's timeout. A guest's read now skips the copy, but the larger cost was a flush for each write: see [S305](../bugs/S305-outdated-primary-is-slow.md).
+On an overloaded machine one campaign's volume fell from about 120 to 35 requests a second, and a burst outlasted the campaign's timeout. Skipping that copy gained too little. The larger cost was a flush for each write: see [S305](../bugs/S305-outdated-primary-is-slow.md).

@@ -29,8 +29,6 @@ var (
 	ErrOutdated = errors.New("the image of the outdated replica cannot be written")
 	// errPeerImage marks a replica.ImageError of the peer.
 	errPeerImage = errors.New("the peer's image cannot be written")
-	// errSkippedCopy counts as a failure of the local image. See skipsOutdatedCopy.
-	errSkippedCopy = fmt.Errorf("%w: a guest's request leaves it to the resync", errLocalWrite)
 )
 
 // outdating is a Volume's part of this file. It describes the current link.
@@ -60,7 +58,7 @@ func (v *Volume) IsMirroringOutdated() bool { return v.link != nil && v.hasOutda
 
 // isImageFailure reports that err, of either node, concerns only this volume.
 func isImageFailure(err error) bool {
-	return replica.IsImageError(err) || errors.Is(err, errPeerImage) || errors.Is(err, errSkippedCopy) || IsNoSpace(err)
+	return replica.IsImageError(err) || errors.Is(err, errPeerImage) || IsNoSpace(err)
 }
 
 // mayOutdate reports that the other side has every acknowledged write, and that dirty sets describe what s lacks.
@@ -261,13 +259,6 @@ func (r *reconciliation) skipFailedImage(t *task.Task) error {
 func (r *reconciliation) wasListedFor(b *examinedBlock) bool {
 	v := r.volume
 	return v.isOutdated[b.sides[1]] && b.copies[b.sides[0]].OpenPosition < v.comparison.listedPosition
-}
-
-// skipsOutdatedCopy reports that run would only give this node's outdated replica a write that it has missed. A guest
-// does not wait for that copy, which is likely to fail again.
-func (r *reconciliation) skipsOutdatedCopy(run plannedRun) bool {
-	isMissedWrite := run.source == remote && run.isUnsynced && run.cause == "" && !run.isOpen
-	return r.job.isForGuest && r.volume.isOutdated[local] && isMissedWrite
 }
 
 // outdatesFailedImage reports that err, the result of run, is the failure of a replica that is outdated afterwards.

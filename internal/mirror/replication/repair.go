@@ -69,9 +69,6 @@ func (r *reconciliation) copyContent(t *task.Task, run plannedRun) (hasContent b
 		}
 		copy(content, fetched)
 	}
-	if r.skipsOutdatedCopy(run) {
-		return true, errSkippedCopy
-	}
 	if err = r.settle(t, run.source.getOpposite(), run, content); err == nil {
 		r.outcome.CopiedBlocks += blocks.Count
 	}
