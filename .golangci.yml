@@ -52,7 +52,7 @@ linters:
             - twindisk/internal/storage
             - twindisk/internal/mirror
         control:
-          files: ["**/internal/control/**", "!$test", "!**/peertest/**"]
+          files: ["**/internal/control/**", "!$test"]
           list-mode: lax
           deny: [{ pkg: twindisk/, desc: "see the package groups in docs/internals/architecture.md" }]
           allow:

@@ -53,8 +53,8 @@ create_run_directory() {
   sync --file-system -- "$run_directory" # The removal of the previous system's images must not disturb this run.
 }
 
-# configure_nodes DIRECTORY applies CHECKSUM_CACHE_SIZE to a stopped pair, and moves the mapped files
-# of its run directories to DIRECTORY on tmpfs, where they are in production.
+# configure_nodes DIRECTORY applies CHECKSUM_CACHE_SIZE and POLLING to a stopped pair, and moves the mapped files
+# of its run directories to DIRECTORY on tmpfs, where they are in production. It removes the pair's state.
 configure_nodes() {
   local node node_directory
   for node in a b; do
@@ -62,8 +62,10 @@ configure_nodes() {
     sed -i /^log_size/d "$node_directory/node.toml" # A pair that is created without volumes gets a small log.
     [[ -z ${CHECKSUM_CACHE_SIZE:-} ]] ||
       sed -i -e "1i checksum_cache_size = '$CHECKSUM_CACHE_SIZE'" -e '/^checksum_cache_size/d' "$node_directory/node.toml"
-    mkdir -p -- "$node_directory/volatile"
-    mv -- "$node_directory/volatile" "$1/$node"
+    [[ -z ${POLLING:-} ]] || sed -i -e "1i polling = '$POLLING'" -e '/^polling/d' "$node_directory/node.toml"
+    # A log keeps its size, and a node takes moved metadata for a copy, so the pair and its witness start again without state.
+    rm -rf -- "$node_directory"/{metadata,volatile} "$run_directory/witness/etcd"
+    mkdir -- "$1/$node"
     ln -s -- "$1/$node" "$node_directory/volatile"
   done
 }
@@ -76,8 +78,6 @@ prepare_nodes() {
   "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2
   configure_nodes "$volatile_directory"
   for node in a b; do
-    # A log keeps its size, and a node takes moved metadata for a copy, so the pair and its witness start again without state.
-    rm -rf -- "$run_directory/pair0/$node/metadata" "${volatile_directory:?}/$node"/* "$run_directory/witness/etcd"
     [[ -z $loop_directory ]] ||
       sed -i "s|^data_directory.*|data_directory = '$loop_directory/disks/$node'|" "$run_directory/pair0/$node/node.toml"
   done
@@ -110,7 +110,7 @@ start_system() {
     done
   else
     running_system=twindisk
-    [[ $2 == tmpfs && -z ${CHECKSUM_CACHE_SIZE:-} ]] || prepare_nodes --verify-rate "$VERIFY_RATE" "${@:3}"
+    [[ $2 == tmpfs && -z ${CHECKSUM_CACHE_SIZE:-}${POLLING:-} ]] || prepare_nodes --verify-rate "$VERIFY_RATE" "${@:3}"
     "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes "$VOLUMES" \
       --volume-size "$VOLUME_BYTES" --verify-rate "$VERIFY_RATE" "${@:3}" >&2
     target_flags=(--node-dir "$run_directory/pair0/a"

@@ -163,13 +163,14 @@ measure_rebuild() {
   local start_ms seconds data_directory=$run_directory/pair0/b latencies={}
   require_value MODE "$1" 'idle|loaded'
   target_flags=("${target_flags[@]:0:2}")
-  start_guests uniform --touched "${REBUILD_BYTES:-2GiB}" --warmup 0s --duration 10ms
+  start_guests "${@:2}" --warmup 0s --duration 10ms
   wait_for_guests
   exclude_secondary
   kill_node b
   [[ -z $loop_directory ]] || data_directory=$loop_directory/disks/b
   rm -rf -- "$data_directory"/{metadata,volumes} "$run_directory"/pair0/b/volatile/*
   sync --file-system -- "$data_directory"
+  [[ -z ${MIN_RATE:-} ]] || run_on_primary resync set --min-rate "$MIN_RATE"
   if [[ $1 == loaded ]]; then
     start_guests "${@:2}" --prefill=false --any-initial-data --duration 1h
     wait_until has_warmed_up

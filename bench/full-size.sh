@@ -5,6 +5,7 @@
 #
 # Usage: full-size.sh up|alias|load|cycle|down DIRECTORY
 #   up     Creates the images, and adopts them. That reads all of them, and takes half an hour or more.
+#          With DATA_VOLUMES, only that many (4 or more) have data, and the others are sparse files in memory. Verify then reads at VERIFY_RATE.
 #   alias  Follows up, and is optional. It makes XFS overwrite the shared blocks in place, and guests then write only the bytes
 #          that a block already holds. So PROFILE=full can write all over the 4 TB, but the data is not fresh.
 #   load   Runs PROFILE (peak) for MINUTES (60) beside verify at its default pace, and writes DIRECTORY/load.tsv.
@@ -19,10 +20,11 @@ source "$(dirname -- "$0")/common.sh"
 readonly SEED_BYTES=$((16 << 20)) SAMPLE_SECONDS=${SAMPLE_SECONDS:-30}
 # One thread serves a loop device, so each node has several.
 readonly FILE_SYSTEM_COUNT=4
-mode=${1:-} minutes=${MINUTES:-60} guest_pid=
+mode=${1:-} minutes=${MINUTES:-60} data_volume_count=${DATA_VOLUMES:-$VOLUMES} guest_pid=
 require_value MODE "$mode" 'up|alias|load|cycle|down'
 require_value DIRECTORY "${2:-}" '.+'
 require_value MINUTES "$minutes" '[1-9][0-9]*'
+require_value DATA_VOLUMES "$data_volume_count" '[4-9]|[1-9][0-9]+'
 run_directory=$(realpath --canonicalize-missing -- "$2")
 twindisk=$BIN_DIRECTORY/twindisk config=$run_directory/pair0/a/node.toml
 trap '[[ -z $guest_pid ]] || kill "$guest_pid"' EXIT
@@ -50,8 +52,12 @@ run_up() {
   mount --mkdir -t tmpfs -o size=90% tmpfs "$run_directory/memory"
   head --bytes "$SEED_BYTES" /dev/urandom >"$run_directory/memory/seed"
   configure_nodes "$run_directory/memory"
+  for node in a b; do
+    rm -rf -- "$run_directory/pair0/$node/volumes"
+    ln --symbolic "$(mktemp --directory --tmpdir="$run_directory/memory")" "$run_directory/pair0/$node/volumes"
+  done
   "$twindisk" cluster up --dir "$run_directory" --volumes 0
-  for volume in $(list_volumes); do
+  for volume in $(list_volumes | sed "${data_volume_count}q"); do
     paths=()
     for node in a b; do
       images=$run_directory/images-$node$((index % FILE_SYSTEM_COUNT))
@@ -64,6 +70,10 @@ run_up() {
     index=$((index + 1))
   done
   for pid in "${adoption_pids[@]}"; do wait "$pid"; done
+  for volume in $(list_volumes | sed "1,${data_volume_count}d"); do
+    "$twindisk" volume create "$volume" --size "$VOLUME_BYTES" --sparse --config "$config"
+  done
+  ((data_volume_count == VOLUMES)) || set_verify_rate "$VERIFY_RATE" # The default pace counts holes too.
   until get_status a .would_take_over >/dev/null; do sleep 5; done
 }
 

@@ -9,7 +9,9 @@ declare -A limited_devices=()
 # mount_loop_disk MOUNT_POINT
 mount_loop_disk() {
   local backing_file=$loop_directory/${#loop_devices[@]}.img device mount_options=defaults
-  truncate --size "${LOOP_DISK_BYTES:-64G}" "$backing_file"
+  truncate --size "${TOUCHED_DISK_BYTES:-${LOOP_DISK_BYTES:-64G}}" "$backing_file"
+  # A first write to a page of tmpfs takes several times as long as any later one, which is unlike a disk.
+  [[ -z ${TOUCHED_DISK_BYTES:-} ]] || dd if=/dev/zero of="$backing_file" bs=4M count="$TOUCHED_DISK_BYTES" iflag=count_bytes conv=notrunc status=none
   device=$(losetup --find --show "$backing_file")
   loop_devices+=("$device")
   if [[ ${FILE_SYSTEM:-ext4} == xfs ]]; then

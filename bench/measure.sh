@@ -8,6 +8,8 @@
 #        measure.sh SYSTEM resync PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM rebuild idle|loaded PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM lossy PERCENT PROFILE [GUEST_FLAG...]
+#        measure.sh SYSTEM tracked PROFILE [GUEST_FLAG...]
+#        measure.sh SYSTEM backup RATE PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM fio [FIO_OPTION...]
 #        measure.sh SYSTEM idle
 #   SYSTEM is a directory with a twindisk binary, qemu, raw (two copies without any server), or a
@@ -28,7 +30,7 @@ source "$BENCH_DIRECTORY/forwarding.sh"
 
 readonly warmup_seconds=1
 system=${1:-} load=${2:-} storage=${STORAGE:-tmpfs} protocol=${PROTOCOL:-vhost-user}
-require_value LOAD "$load" 'guest|degraded|forwarded|event|failure|resync|rebuild|lossy|fio|idle'
+require_value LOAD "$load" 'guest|degraded|forwarded|event|failure|resync|rebuild|lossy|tracked|backup|fio|idle'
 require_storage "$storage"
 shift 2
 [[ $load != lossy ]] || ip link set lo mtu 1500 up
@@ -39,8 +41,8 @@ cluster_flags=()
 # convert_result FILTER [JQ_ARGUMENT...] applies a filter that may use measures.jq.
 convert_result() { jq --compact-output -L "$BENCH_DIRECTORY" "include \"measures\"; $1" "${@:2}"; }
 
-guest_pid=
-trap '[[ -z $guest_pid ]] || kill -KILL "$guest_pid" 2>/dev/null || true; stop_system' EXIT
+guest_pid='' backup_pid=''
+trap 'kill -KILL $guest_pid $backup_pid 2>/dev/null || true; stop_system' EXIT
 
 # start_guests PROFILE [GUEST_FLAG...] starts a load that writes result.json.
 start_guests() {
@@ -97,6 +99,58 @@ measure_lossy() {
   nft "add table inet loss; add chain inet loss input { type filter hook input priority 0; };
     add rule inet loss input meta l4proto tcp numgen random mod 100000 < $(jq --null-input "$1 * 1000 | round") drop"
   measure_guest "${@:2}" --prefill=false
+}
+
+run_on_primary() { "$BIN_DIRECTORY/twindisk" "$@" --config "$run_directory/pair0/a/node.toml" >&2; }
+
+# alternate_phases START STOP runs SECONDS pairs of phases of 0.5 s, one after each command, and then ends the guests.
+# Runs on fresh systems differ by more than the ratios that this resolves.
+alternate_phases() {
+  local index command
+  for ((index = 0; index < MEASURED_SECONDS; index++)); do
+    for command in "$1" "$2"; do
+      "$command"
+      sleep 0.05
+      start_phase "$command"
+      sleep 0.5
+      start_phase transition
+    done
+  done
+  sleep 0.01 # The guests must take the signals in their order.
+  kill -USR1 "$guest_pid"
+  wait_for_guests
+  convert_result convert_alternating_result "$run_directory/result.json"
+}
+
+start_bitmaps() {
+  run_on_primary volume snapshot create "${volumes[@]}" tracked --track --space 1M
+  run_on_primary volume snapshot delete "${volumes[@]}" tracked
+}
+
+delete_bitmaps() { run_on_primary volume bitmap delete "${volumes[@]}" tracked; }
+
+# measure_tracked PROFILE [GUEST_FLAG...] compares an empty bitmap on each volume with none.
+measure_tracked() {
+  local volumes
+  mapfile -t volumes < <(seq --format 'vm%02g' 0 $((VOLUMES - 1)))
+  start_guests "$@" --duration 1h
+  TIMEOUT_SECONDS=900 wait_until has_warmed_up
+  alternate_phases start_bitmaps delete_bitmaps
+}
+
+resume_backup() { kill -CONT "$backup_pid"; }
+pause_backup() { kill -STOP "$backup_pid"; }
+
+# measure_backup RATE PROFILE [GUEST_FLAG...] compares a running full backup of a further volume with a paused one.
+measure_backup() {
+  run_on_primary volume create source --size 3G --sparse
+  run_fio --name=fill --ioengine=nbd "--uri=nbd+unix:///source?socket=$run_directory/pair0/a/nbd.sock" --rw=write --bs=1M --iodepth=4
+  start_guests "${@:2}" --duration 1h
+  TIMEOUT_SECONDS=900 wait_until has_warmed_up
+  "$BIN_DIRECTORY/twindisk" backup create "$run_directory/backups" source --rate "$1" --config "$run_directory/pair0/a/node.toml" >&2 &
+  backup_pid=$!
+  sleep 0.5
+  alternate_phases resume_backup pause_backup
 }
 
 # count_ticks prints the CPU time of each node and of the kernel's threads as a JSON array, in hundredths of a second.

@@ -36,6 +36,17 @@ def convert_failure_result($phase_names):
     phases: ($phases | map({name, seconds, p99: .p99_us, p999: .p999_us}))
   } + ($phases[2:] | map({"\(.name)_ratio": (.p99_us / $phases[0].p99_us)}) | add);
 
+def get_quantile($share): sort | .[length * $share | floor];
+
+# After the first segment, each four are a phase with the load, a transition, a phase without it, and a transition.
+# A ratio is the median over those pairs, and its error the standard error that their quartiles imply.
+def convert_alternating_result:
+  [.segments[1:] | range(0; length; 4) as $index | [.[$index, $index + 2].write]] as $pairs
+  | ($pairs | map(.[0].p99_us / .[1].p99_us)) as $ratios
+  | { p50: ($pairs | map(.[0].p50_us) | get_quantile(0.5)), p99: ($pairs | map(.[0].p99_us) | get_quantile(0.5)),
+      p50_ratio: ($pairs | map(.[0].p50_us / .[1].p50_us) | get_quantile(0.5)), p99_ratio: ($ratios | get_quantile(0.5)),
+      p99_ratio_error: ($ratios | 0.93 * (get_quantile(0.75) - get_quantile(0.25)) / (length | sqrt)), steal: .steal_cores };
+
 def convert_fio_result:
   .jobs[0] | if .write.total_ios > 0 then .write else .read end
   | (.lat_ns.percentile | map_values(. / 1000)) as $percentiles

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Saturates a fresh pair on tmpfs while busy loops compete for the same CPUs, and samples both nodes.
 # Fails if the term changes, the nodes reconnect or leave in-sync, or memory, goroutines or file
-# descriptors grow. Run it under taskset to choose the CPUs. See docs/testing.md.
+# descriptors grow. Run it under taskset to choose the CPUs. See test/README.md.
 set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"

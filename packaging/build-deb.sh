@@ -16,11 +16,11 @@ cd "$(dirname "$0")"
 
 install -D -t "$root/usr/bin" "$binary_directory"/{twindisk,twindisk-guest}
 install -D -t "$root/usr/lib/twindisk/hooks" hooks/{qemu-vms,libvirt-domains}
-install -D -m 644 -t "$root/lib/systemd/system" systemd/*.{service,socket}
+install -D -m 644 -t "$root/lib/systemd/system" systemd/*.{service,socket,timer}
 install -D -m 644 systemd/sysusers.conf "$root/usr/lib/sysusers.d/twindisk.conf"
 install -D -m 644 systemd/tmpfiles.conf "$root/usr/lib/tmpfiles.d/twindisk.conf"
 install -D -m 644 -t "$root/usr/share/twindisk" monitoring/{alerts.yml,dashboard.json} hooks/example.args
-(cd ../docs && find . -name '*.md' -exec install -D -m 644 {} "$root/usr/share/doc/twindisk/{}" \;)
+(cd ../docs && find . \( -name '*.md' -o -name '*.yaml' \) -exec install -D -m 644 {} "$root/usr/share/doc/twindisk/{}" \;)
 install -d "$root/etc/twindisk"
 install -D -m 644 -t "$root/etc/apparmor.d/abstractions/libvirt-qemu.d" apparmor/twindisk
 for completion in bash:bash-completion/completions/twindisk zsh:zsh/vendor-completions/_twindisk fish:fish/vendor_completions.d/twindisk.fish; do

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Starts one node of a disposable test machine, or injects a local fault. See docs/internals/separate-machines.md.
+# Starts one node of a disposable test machine, or injects a local fault. See bench/fleet/README.md.
 # It changes the machine's boot ID and clock, fills its disk, and erases the node's volumes.
 set -euo pipefail
 

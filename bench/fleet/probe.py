@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the round trip, bandwidth and disk write that bound a replicated 4 KiB write. See docs/internals/separate-machines.md."""
+"""Measures the round trip, bandwidth and disk write that bound a replicated 4 KiB write. See bench/fleet/README.md."""
 
 import argparse
 import json

@@ -33,6 +33,9 @@ func (w teeWriter) Write(record []byte) (int, error) {
 // They go to standard error and to the journal.
 func addAudit(method string, run func(*cobra.Command, localNode, []string) error) func(*cobra.Command, localNode, []string) error {
 	return func(cmd *cobra.Command, node localNode, arguments []string) error {
+		if isRemote(cmd) {
+			return errNeedsHost
+		}
 		logger := slog.New(logging.NewHandler(teeWriter{cmd.ErrOrStderr(), journalWriter{}}, logging.Text, logging.LevelAudit))
 		logger = logger.With("pair", node.config.Pair, "node", node.config.Node, "uid", os.Getuid(), "pid", os.Getpid())
 		finish := rpc.BeginAudit(cmd.Context(), logger, method, replaceNil(arguments))

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/control/admin"
-	"twindisk/internal/daemon/rpc/rpctest"
+	"twindisk/test/support/rpctest"
 )
 
 func TestCommandThatIsPastCancellingSaysSoAndSucceeds(t *testing.T) {

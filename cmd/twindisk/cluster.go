@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/daemon/config"
 	"twindisk/internal/tools/cluster"
 	"twindisk/internal/tools/provision"
 )
@@ -17,7 +18,7 @@ func newClusterCommand() *cobra.Command {
 }
 
 func newClusterUpCommand() *cobra.Command {
-	options := cluster.Options{VolumeSize: 100 << 30}
+	options := cluster.Options{VolumeSize: 100 << 30, HasControlAPI: true}
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start or restart a cluster, and wait until every pair is in sync",
@@ -35,21 +36,19 @@ func newClusterUpCommand() *cobra.Command {
 				return err
 			}
 			pairs := provision.Fleet(options.Directory).ListPairs()
-			if isJSON(cmd) {
-				return printJSON(cmd, map[string]any{"directory": options.Directory, "pairs": pairs})
-			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Pairs in sync: %d. The first primary's configuration is %s.\n",
+			return printResult(cmd, map[string]any{"directory": options.Directory, "pairs": pairs},
+				"Pairs in sync: %d. The first primary's configuration is %s.",
 				len(pairs), cluster.NodeConfigPath(options.Directory, 0, block.NodeA))
-			return err
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "directory of the cluster's files")
 	flags.IntVar(&options.Pairs, "pairs", 1, "number of pairs")
 	flags.IntVar(&options.Volumes, "volumes", 40, "number of sparse volumes per pair")
-	flags.Var((*byteSize)(&options.VolumeSize), "volume-size", "size of each volume")
+	flags.Var((*config.Size)(&options.VolumeSize), "volume-size", "size of each volume")
 	flags.BoolVar(&options.Plaintext, "plaintext", false, "do not encrypt the replication link")
-	flags.Var((*byteSize)(&options.VerifyRate), "verify-rate", "verify continuously at this many bytes per second; 0 paces one cycle per day")
+	flags.Var((*config.Size)(&options.VerifyRate), "verify-rate",
+		"verify continuously at this many bytes per second; 0 paces one cycle per day")
 	flags.IntVar(&options.WitnessMembers, "witness-members", 1, "number of witness members: 1 or 3")
 	requireFlag(command, "dir")
 	return command

@@ -18,10 +18,10 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/rpc"
-	"twindisk/internal/daemon/rpc/rpctest"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/tools/cluster"
 	"twindisk/internal/tools/provision"
+	"twindisk/test/support/rpctest"
 )
 
 // startFakeNode returns the path of a node.toml whose control socket serves service, unless that is nil.
@@ -40,7 +40,7 @@ witness.endpoints = ["127.0.0.1:3"]
 `), 0o600))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "volumes"), 0o700))
 	if service != nil {
-		server, err := rpc.Listen(filepath.Join(directory, "control.sock"), service)
+		server, err := rpc.Listen(filepath.Join(directory, "control.sock"), service.ListMethods())
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, server.Close()) })
 	}
@@ -93,7 +93,7 @@ func TestCommands(t *testing.T) {
 		{line: "switchover --role-only", output: `in term`, calls: "Switchover role-only"},
 		{line: "switchover --restart-vms", output: `in term`, calls: "Switchover restart-vms"},
 		{line: "switchover --role-only --restart-vms", output: `none of the others`, exitCode: 2},
-		{line: "volume list", status: importing, output: `LIMITS\nvm +4.0 KiB +importing +no +none\n$`},
+		{line: "volume list", status: importing, output: `LIMITS +SERIAL\nvm +4.0 KiB +importing +no +none +-\n$`},
 		{line: "volume resize vm --size 8K", status: healthy, output: `vm is ready`, calls: "ResizeVolume vm 8192"},
 		{line: "volume delete vm", status: importing, output: `Deleted`, calls: "DeleteVolume vm"},
 		{line: "volume delete typo", output: `does not exist`, calls: "DeleteVolume typo"},

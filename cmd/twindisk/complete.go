@@ -13,11 +13,15 @@ import (
 )
 
 func newVolumeCompleteCommand() *cobra.Command {
-	return bindLocalNode(&cobra.Command{
+	command := &cobra.Command{
 		Use: "complete", Short: "Write a crashed node's last logged writes to its images", Args: cobra.NoArgs,
 		Long: "A pair acknowledges small writes once both logs hold them. After a crash, run this before another\n" +
-			"program reads the images. The node must not be running. It does the same by itself when it starts.",
-	}, addAudit("complete-images", func(cmd *cobra.Command, local localNode, _ []string) error {
+			"program reads the images. The node must not be running. It does the same by itself when it starts.\n" +
+			"After a reboot only the peer could expose a restored log, so the command then needs --force, unless the\n" +
+			"witness lists this node alone. It never replays a log that it knows to be old.",
+	}
+	isForced := command.Flags().Bool("force", false, "state that the node's metadata was not restored")
+	return bindLocalNode(command, addAudit("complete-images", func(cmd *cobra.Command, local localNode, _ []string) error {
 		directory := local.config.MetadataDirectory()
 		files, err := os.ReadDir(directory)
 		if err != nil {
@@ -29,7 +33,7 @@ func newVolumeCompleteCommand() *cobra.Command {
 			err = fmt.Errorf("%s has an earlier format, and %w: %s", directory, convert.ErrNotConverted, step)
 			return runPreviousIfUnconverted(cmd, err)
 		}
-		count, err := node.CompleteImages(cmd.Context(), local.config)
+		count, err := node.CompleteImages(cmd.Context(), local.config, *isForced)
 		if err != nil {
 			return err
 		}

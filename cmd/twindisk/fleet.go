@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,8 +31,12 @@ const removalSilencePeriod = 2*witness.StatusInterval + 2*witness.CallTimeout
 func newFleetCommand() *cobra.Command {
 	command := newGroupCommand("fleet", "Inspect and administer all pairs through the witness")
 	configPath := command.PersistentFlags().String("config", config.DefaultFleetPath, "the operator's configuration file")
-	withOperator := func(run func(*cobra.Command, *witness.Operator, []string) error) func(*cobra.Command, []string) error {
-		return func(cmd *cobra.Command, arguments []string) error {
+	add := func(
+		timeout time.Duration, run func(context.Context, *cobra.Command, *witness.Operator, []string) error,
+		cmd *cobra.Command,
+	) {
+		command.AddCommand(cmd)
+		cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 			settings, err := config.LoadFleet(*configPath)
 			if err != nil {
 				return err
@@ -44,66 +51,76 @@ func newFleetCommand() *cobra.Command {
 				return err
 			}
 			defer operator.Close()
-			return run(cmd, operator, arguments)
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			return run(ctx, cmd, operator, arguments)
 		}
 	}
-	var isForced bool
 	removeCommand := &cobra.Command{
 		Use:   "remove PAIR",
 		Short: "Remove a retired pair from `fleet status`, and refuse its certificates at the witness",
 		Long: fmt.Sprintf("Remove a retired pair from `fleet status`, and refuse its certificates at the witness until `fleet register PAIR`.\n"+
 			"The command first waits %v, and fails if a node of the pair reports meanwhile. It changes no node's disk.", removalSilencePeriod),
 		Args: cobra.ExactArgs(1),
-		RunE: withOperator(func(cmd *cobra.Command, operator *witness.Operator, arguments []string) error {
-			return removePair(cmd, operator, arguments[0], isForced)
-		}),
 	}
-	removeCommand.Flags().BoolVar(&isForced, "force", false, "remove the pair even if its nodes run; they can then no longer fail over")
-	command.AddCommand(removeCommand, &cobra.Command{
+	removeCommand.Flags().Bool("force", false,
+		"remove the pair even if its nodes run; they can then no longer fail over")
+	add(removalSilencePeriod+fleetRequestTimeout, removePair, removeCommand)
+	var selection fleet.Selection
+	statusCommand := &cobra.Command{
 		Use:   "status",
-		Short: "List every pair, worst first",
-		Long:  "List every pair, worst first. The exit code is 0 if all pairs and the witness are healthy, 1 if not, and 2 on error.",
-		Args:  cobra.NoArgs,
-		RunE:  withOperator(printFleetStatus),
-	}, &cobra.Command{
+		Short: "List every pair's health, version, space and load",
+		Long: "List every pair's health, version, space and load. The exit code is 0 if all pairs and the witness are healthy,\n" +
+			"1 if not, and 2 on error. With --fits, it is 1 only if no pair fits.",
+		Args: cobra.NoArgs,
+	}
+	orders := slices.Sorted(maps.Keys(fleet.Orders))
+	statusCommand.Flags().StringVar(&selection.Order, "sort", "health", "put the worst or largest `KEY` first: "+strings.Join(orders, ", "))
+	statusCommand.Flags().Var((*config.Size)(&selection.FitBytes), "fits", "list only the healthy pairs with unpromised space for volumes of this size")
+	statusCommand.Flags().BoolVar(&selection.IsUnhealthy, "unhealthy", false, "list only the pairs with a problem or a warning")
+	completeFlag(statusCommand, "sort", orders...)
+	add(fleetRequestTimeout, func(ctx context.Context, cmd *cobra.Command, operator *witness.Operator, _ []string) error {
+		return printFleetStatus(ctx, cmd, operator, selection)
+	}, statusCommand)
+	add(fleetRequestTimeout, printFleetVolumes, &cobra.Command{
 		Use:   "volumes [PATTERN...]",
 		Short: "Find the pair and the primary of volumes",
 		Long:  "List the volumes whose names match a pattern such as 'web*', or all volumes. The exit code is 1 if patterns are given and none matches.",
-		RunE:  withOperator(printFleetVolumes),
-	}, &cobra.Command{
+	})
+	add(longOperationTimeout, registerPairs, &cobra.Command{
 		Use:   "register PAIR...",
 		Short: "Undo `fleet remove`, or register pairs ahead of their first start",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  withOperator(registerPairs),
-	}, &cobra.Command{
+	})
+	add(longOperationTimeout, confirmWitness, &cobra.Command{
 		Use:   "confirm-witness",
 		Short: "State that the restarted witness was not restored from a backup",
 		Long: "State that no member of the witness has been restored from a backup. Each pair that waits since the\n" +
 			"witness has restarted then continues. After a restore this can lose data: empty the witness instead.",
 		Args: cobra.NoArgs,
-		RunE: withOperator(confirmWitness),
-	}, &cobra.Command{
+	})
+	add(longOperationTimeout, reclaimWitnessSpace, &cobra.Command{
 		Use:   "reclaim-space",
 		Short: "Shrink the witness's database, and let a full witness accept writes again",
 		Args:  cobra.NoArgs,
-		RunE:  withOperator(reclaimWitnessSpace),
-	}, &cobra.Command{
+	})
+	add(fleetRequestTimeout, replaceWitnessMember, &cobra.Command{
 		Use:   "replace-member PEER_ADDRESS",
 		Short: "Let a witness member that lost its disk join again",
 		Args:  cobra.ExactArgs(1),
-		RunE:  withOperator(replaceWitnessMember),
 	})
 	return command
 }
 
-func printFleetStatus(cmd *cobra.Command, operator *witness.Operator, _ []string) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
-	defer cancel()
+func printFleetStatus(ctx context.Context, cmd *cobra.Command, operator *witness.Operator, selection fleet.Selection) error {
 	entries, err := operator.ListPairs(ctx)
 	if err != nil {
 		return err
 	}
 	report := fleet.BuildReport(entries, time.Now())
+	if err := report.Select(selection); err != nil {
+		return err
+	}
 	if report.IsWitnessFull, err = operator.IsFull(ctx); err != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: cannot read the witness's alarms:", err)
 	} else if report.IsWitnessFull {
@@ -113,20 +130,17 @@ func printFleetStatus(cmd *cobra.Command, operator *witness.Operator, _ []string
 		report.WitnessProblem = err.Error()
 		fmt.Fprintln(cmd.ErrOrStderr(), "Problem:", report.WitnessProblem)
 	}
-	if isJSON(cmd) {
-		err = printJSON(cmd, report)
-	} else {
-		err = report.WriteTable(cmd.OutOrStdout())
+	hasFinding := report.UnhealthyCount > 0 || report.IsWitnessFull || report.WitnessProblem != ""
+	if selection.FitBytes > 0 {
+		hasFinding = len(report.Pairs) == 0
 	}
-	if err == nil && (report.UnhealthyCount > 0 || report.IsWitnessFull || report.WitnessProblem != "") {
-		return exitCodeError(1)
+	if err = printFleetReport(cmd, report); err == nil && hasFinding {
+		return exitCodeError(exitFinding)
 	}
 	return err
 }
 
-func printFleetVolumes(cmd *cobra.Command, operator *witness.Operator, patterns []string) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
-	defer cancel()
+func printFleetVolumes(ctx context.Context, cmd *cobra.Command, operator *witness.Operator, patterns []string) error {
 	entries, err := operator.ListPairs(ctx)
 	if err != nil {
 		return err
@@ -138,37 +152,35 @@ func printFleetVolumes(cmd *cobra.Command, operator *witness.Operator, patterns 
 	if len(report.UnlistedPairs) > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: these pairs have not published their volumes: %s.\n", strings.Join(report.UnlistedPairs, ", "))
 	}
-	if isJSON(cmd) {
-		err = printJSON(cmd, report)
-	} else {
-		err = report.WriteTable(cmd.OutOrStdout())
-	}
+	err = printFleetReport(cmd, report)
 	if err == nil && len(patterns) > 0 && len(report.Volumes) == 0 {
 		return exitCodeError(exitFinding)
 	}
 	return err
 }
 
-func registerPairs(cmd *cobra.Command, operator *witness.Operator, pairs []string) error {
+func printFleetReport(cmd *cobra.Command, report interface{ WriteTable(io.Writer) error }) error {
+	if isJSON(cmd) {
+		return printJSON(cmd, report)
+	}
+	return report.WriteTable(cmd.OutOrStdout())
+}
+
+func registerPairs(ctx context.Context, cmd *cobra.Command, operator *witness.Operator, pairs []string) error {
 	for _, pair := range pairs {
-		ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, fleetRequestTimeout)
 		err := warnIfIncomplete(cmd, operator.RegisterPair(ctx, pair))
 		cancel()
 		if err != nil {
 			return err
 		}
 	}
-	if isJSON(cmd) {
-		return printJSON(cmd, map[string][]string{"pairs": pairs})
-	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), "Pairs registered: %d.\n", len(pairs))
-	return err
+	return printResult(cmd, map[string][]string{"pairs": pairs}, "Pairs registered: %d.", len(pairs))
 }
 
-func removePair(cmd *cobra.Command, operator *witness.Operator, pair string, isForced bool) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), removalSilencePeriod+fleetRequestTimeout)
-	defer cancel()
-	if !isForced {
+func removePair(ctx context.Context, cmd *cobra.Command, operator *witness.Operator, arguments []string) error {
+	pair := arguments[0]
+	if isForced, _ := cmd.Flags().GetBool("force"); !isForced {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Checking for %v that no node of pair %q reports.\n", removalSilencePeriod, pair)
 		if err := operator.CheckSilence(ctx, pair, removalSilencePeriod); err != nil {
 			return err
@@ -194,9 +206,7 @@ func warnIfIncomplete(cmd *cobra.Command, err error) error {
 	return nil
 }
 
-func confirmWitness(cmd *cobra.Command, operator *witness.Operator, _ []string) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), longOperationTimeout)
-	defer cancel()
+func confirmWitness(ctx context.Context, cmd *cobra.Command, operator *witness.Operator, _ []string) error {
 	result, err := operator.ConfirmRecords(ctx)
 	if err != nil {
 		return err
@@ -208,18 +218,16 @@ func confirmWitness(cmd *cobra.Command, operator *witness.Operator, _ []string) 
 	return printResult(cmd, result, "Records confirmed: %d.", len(result.ConfirmedPairs))
 }
 
-func reclaimWitnessSpace(cmd *cobra.Command, operator *witness.Operator, _ []string) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), longOperationTimeout)
-	defer cancel()
+func reclaimWitnessSpace(ctx context.Context, cmd *cobra.Command, operator *witness.Operator, _ []string) error {
 	if err := operator.ReclaimSpace(ctx); err != nil {
 		return err
 	}
 	return printResult(cmd, map[string]bool{"is_reclaimed": true}, "The witness has shrunk its database, and accepts writes.")
 }
 
-func replaceWitnessMember(cmd *cobra.Command, operator *witness.Operator, arguments []string) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
-	defer cancel()
+func replaceWitnessMember(
+	ctx context.Context, cmd *cobra.Command, operator *witness.Operator, arguments []string,
+) error {
 	err := operator.ReplaceMember(ctx, arguments[0])
 	result := map[string]any{"peer_address": arguments[0], "is_running": errors.Is(err, witness.ErrMemberRunning)}
 	if errors.Is(err, witness.ErrMemberRunning) {

@@ -21,7 +21,7 @@ func newInitCommand() *cobra.Command {
 		"Copy a host's files to /etc/twindisk on that host. Configuration files are never replaced, and keys only by `init rekey` and `init replace-ca`."
 	directory := new(provision.Fleet)
 	command.PersistentFlags().StringVar((*string)(directory), "dir", "twindisk-fleet", "fleet directory, which holds the CA")
-	command.AddCommand(newInitWitnessCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory),
+	command.AddCommand(newInitWitnessCommand(directory), newInitPairCommand(directory), newInitClientCommand(directory), newInitRenewCommand(directory),
 		newInitRekeyCommand(directory), newInitReplaceCACommand(directory))
 	return command
 }
@@ -52,12 +52,12 @@ func newInitWitnessCommand(directory *provision.Fleet) *cobra.Command {
 }
 
 func newInitPairCommand(directory *provision.Fleet) *cobra.Command {
-	var options provision.PairOptions
+	options := provision.PairOptions{ControlPortOffset: provision.ControlPortOffset}
 	command := &cobra.Command{
 		Use:   "pair NAME HOST_A[:PORT] HOST_B[:PORT]",
 		Short: "Create the two nodes of a pair",
-		Long: fmt.Sprintf("Create the two nodes of a pair. PORT defaults to %d.\n"+
-			"The witness need not be running: it registers the pair at its first request.", provision.DefaultReplicationPort),
+		Long: fmt.Sprintf("Create the two nodes of a pair. PORT defaults to %d, and the control API has PORT+%d.\n"+
+			"The witness need not be running: it registers the pair at its first request.", provision.DefaultReplicationPort, provision.ControlPortOffset),
 		Args: cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			options.Name, options.Addresses = arguments[0], [2]string(arguments[1:])
@@ -75,6 +75,22 @@ func newInitPairCommand(directory *provision.Fleet) *cobra.Command {
 	return command
 }
 
+func newInitClientCommand(directory *provision.Fleet) *cobra.Command {
+	command := &cobra.Command{
+		Use: "client NAME --role ROLE", Short: "Issue a certificate for the control API, which the audit log calls NAME", Args: cobra.ExactArgs(1),
+	}
+	role := command.Flags().String("role", "", "the client's `ROLE`: read-only, provisioning or operator")
+	requireFlag(command, "role")
+	command.RunE = func(cmd *cobra.Command, arguments []string) error {
+		path, err := directory.CreateClient(arguments[0], pki.Role(*role))
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]string{"directory": path}, "Give the files in %s to that client.", path)
+	}
+	return command
+}
+
 func newInitRenewCommand(directory *provision.Fleet) *cobra.Command {
 	var validity time.Duration
 	command := &cobra.Command{
@@ -86,12 +102,9 @@ func newInitRenewCommand(directory *provision.Fleet) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if isJSON(cmd) {
-				return printJSON(cmd, map[string][]string{"certificates": paths})
-			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d certificates in %s until %s.\nCopy each .crt file to its host; no restart is needed.\n",
+			return printResult(cmd, map[string][]string{"certificates": paths},
+				"Renewed %d certificates in %s until %s.\nCopy each .crt file to its host; no restart is needed.",
 				len(paths), *directory, time.Now().Add(validity).Format(time.DateOnly))
-			return err
 		},
 	}
 	command.Flags().DurationVar(&validity, "validity", pki.DefaultValidity, "lifetime of the new certificates")
@@ -100,9 +113,9 @@ func newInitRenewCommand(directory *provision.Fleet) *cobra.Command {
 
 func newInitRekeyCommand(directory *provision.Fleet) *cobra.Command {
 	return &cobra.Command{
-		Use:   "rekey PAIR a|b | MEMBER | operator | metrics",
+		Use:   "rekey PAIR a|b | MEMBER | CLIENT | operator | metrics",
 		Short: "Revoke a key, and issue a new key and certificate",
-		Long:  "Revoke the key of a node, a witness member such as witness1, the operator or Prometheus, and issue a new one.",
+		Long:  "Revoke the key of a node, a witness member such as witness1, a client, the operator or Prometheus, and issue a new one.",
 		Args:  cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			paths, err := replaceKey(*directory, arguments)

@@ -18,10 +18,13 @@ import (
 // parallelMigrationCount overlaps the starts of the destinations, and leaves each VM a good share of the link.
 const parallelMigrationCount = 4
 
-// migrationResult has an Error if the VM has stayed.
+// migrationResult has an Error if the migration has failed. The VM has then stayed, unless HasLeft.
 type migrationResult struct {
 	Name  string `json:"name"`
 	Error string `json:"error,omitzero"`
+	// HasLeft means that the VM runs on the other node all the same. QEMU may have completed the migration after the
+	// end of its hook, or that node may have restarted the VM.
+	HasLeft bool `json:"has_left,omitzero"`
 }
 
 func newVMsMigrateCommand() *cobra.Command {
@@ -41,7 +44,7 @@ func newVMsMigrateCommand() *cobra.Command {
 		if *selectsAll {
 			names = listVMsWithProcess(status, status.Node)
 		}
-		results := migrateVMs(cmd, node, slices.Compact(slices.Sorted(slices.Values(names))))
+		results := migrateVMs(cmd, node, status, slices.Compact(slices.Sorted(slices.Values(names))))
 		stayedErr := reportStayedVMs(cmd, results)
 		if err = printResult(cmd, replaceNil(results), "Migrated %d of %d VMs.", len(results)-len(listStayedVMs(results)), len(results)); err != nil {
 			return err
@@ -66,7 +69,7 @@ func listVMsWithProcess(status admin.Status, node block.NodeID) (names []string)
 }
 
 // migrateVMs prints a line of progress at the start and the end of each migration.
-func migrateVMs(cmd *cobra.Command, node localNode, names []string) []migrationResult {
+func migrateVMs(cmd *cobra.Command, node localNode, before admin.Status, names []string) []migrationResult {
 	var group errgroup.Group
 	group.SetLimit(parallelMigrationCount)
 	var mutex sync.Mutex
@@ -93,19 +96,36 @@ func migrateVMs(cmd *cobra.Command, node localNode, names []string) []migrationR
 			return nil
 		})
 	}
-	_ = group.Wait()                          // results has the errors.
-	_, _ = node.readCurrentVMs(cmd.Context()) // The next command then sees where each VM is.
+	_ = group.Wait()                               // results has the errors.
+	after, _ := node.readCurrentVMs(cmd.Context()) // The next command then sees where each VM is.
+	for index, result := range results {
+		source := before.FindVM(result.Name).Node
+		results[index].HasLeft = result.Error != "" && source != nil && isRunningOn(after, result.Name, source.Peer())
+	}
 	return results
 }
 
+// isRunningOn is false for a destination that still awaits its state.
+func isRunningOn(status admin.Status, name string, node block.NodeID) bool {
+	vm := status.FindVM(name)
+	return (vm.State == admin.VMRunning || vm.State == admin.VMPaused) && *vm.Node == node
+}
+
 func listStayedVMs(results []migrationResult) []migrationResult {
-	return slices.DeleteFunc(slices.Clone(results), func(result migrationResult) bool { return result.Error == "" })
+	return slices.DeleteFunc(slices.Clone(results), func(result migrationResult) bool { return result.Error == "" || result.HasLeft })
 }
 
 // reportStayedVMs returns the command's exit code as an error.
 func reportStayedVMs(cmd *cobra.Command, results []migrationResult) (err error) {
-	for _, result := range listStayedVMs(results) {
-		cmd.PrintErrf("VM %s has not moved: %s\n", result.Name, result.Error)
+	for _, result := range results {
+		switch {
+		case result.HasLeft:
+			cmd.PrintErrf("VM %s runs on the other node, but may have been restarted there: %s\n", result.Name, result.Error)
+		case result.Error != "":
+			cmd.PrintErrf("VM %s has not moved: %s\n", result.Name, result.Error)
+		default:
+			continue
+		}
 		err = exitCodeError(exitFinding)
 	}
 	return err
@@ -127,7 +147,7 @@ func evacuatePrimary(cmd *cobra.Command, node localNode, status admin.Status, mo
 	if err := keepVMsOff(cmd, node, status, primary); err != nil || mode == admin.RestartVMs {
 		return nil, err
 	}
-	return migrateVMs(cmd, node, listVMsWithProcess(status, primary)), nil
+	return migrateVMs(cmd, node, status, listVMsWithProcess(status, primary)), nil
 }
 
 // keepVMsOff stores the VMs that were powered off or saved on node. The pair would forget that at its shutdown.

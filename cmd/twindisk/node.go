@@ -3,13 +3,18 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"net"
+	"os"
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/base/logging"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/hooks"
 	"twindisk/internal/daemon/node"
 	"twindisk/internal/platform/pki"
+	"twindisk/internal/serve/fdstore"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -17,11 +22,21 @@ func newNodeCommand() *cobra.Command {
 	cmd := bindLocalNode(&cobra.Command{
 		Use: "node", Short: "Run this server's node until SIGTERM or SIGINT",
 	}, func(cmd *cobra.Command, local localNode, _ []string) error {
+		if isRemote(cmd) {
+			return errNeedsHost
+		}
 		if err := local.config.CheckMemory(); err != nil {
 			return err
 		}
 		if !check {
-			return runPreviousIfUnconverted(cmd, node.Run(cmd.Context(), local.config))
+			err := node.Run(cmd.Context(), local.config)
+			if !errors.Is(err, node.ErrRestart) {
+				return runPreviousIfUnconverted(cmd, err)
+			}
+			if cmd.Context().Err() != nil { // A signal has overruled the restart.
+				return nil
+			}
+			return node.StartAgain()
 		}
 		if err := checkNodeFiles(local.config); err != nil {
 			return err
@@ -43,4 +58,33 @@ func checkNodeFiles(settings *config.Node) error {
 	}
 	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings),
 		node.CheckRunningVMs(settings))
+}
+
+func newFDStoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: fdstore.CommandName + " SOCKET", Short: "Keep the VMs' connections while the node restarts; the node runs this", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return fdstore.RunProcess(cmd.Context(), arguments[0])
+		},
+	}
+}
+
+func newHookServiceCommand() *cobra.Command {
+	var configPath string
+	cmd := &cobra.Command{
+		Use: "hook-service", Short: "Run the node's hooks with other privileges than the node's", Args: cobra.NoArgs,
+		Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			listener, err := net.FileListener(os.Stdin)
+			unixListener, isUnix := listener.(*net.UnixListener)
+			if err != nil || !isUnix {
+				return errors.New("standard input must be a listening Unix socket, as from twindisk-hooks.socket")
+			}
+			logger := logging.New(os.Stderr, logging.Text, slog.LevelInfo)
+			defer logging.Flush(logger)
+			return hooks.Serve(cmd.Context(), unixListener, configPath, logger)
+		},
+	}
+	cmd.Flags().StringVar(&configPath, "config", config.DefaultNodePath, "the node's configuration `FILE`")
+	return cmd
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -14,21 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/daemon/config"
 )
-
-// byteSize is a flag that config.ParseSize reads.
-type byteSize int64
-
-func (s *byteSize) Set(text string) error {
-	size, err := config.ParseSize(text)
-	*s = byteSize(size)
-	return err
-}
-
-func (s *byteSize) String() string { return strconv.FormatInt(int64(*s), 10) }
-func (s *byteSize) Type() string   { return "SIZE" }
 
 func isJSON(cmd *cobra.Command) bool {
 	enabled, _ := cmd.Flags().GetBool("json")
@@ -42,7 +30,11 @@ func printJSON(cmd *cobra.Command, value any) error {
 }
 
 func printJSONError(output io.Writer, err error) error {
-	return json.NewEncoder(output).Encode(map[string]string{"error": err.Error()})
+	fields := map[string]string{"error": err.Error()}
+	if code, hasCode := admin.GetErrorCode(err); hasCode {
+		fields["code"] = string(code)
+	}
+	return json.NewEncoder(output).Encode(fields)
 }
 
 // printResult prints value with --json, and otherwise the formatted line.
@@ -66,6 +58,19 @@ func newTableWriter(cmd *cobra.Command) *tabwriter.Writer {
 	return tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 }
 
+// printTable prints value with --json, and otherwise header and a line for each row. Tabs separate the header's cells.
+func printTable[Row any](cmd *cobra.Command, value any, header string, rows []Row, listCells func(Row) []any) error {
+	if isJSON(cmd) {
+		return printJSON(cmd, value)
+	}
+	table, format := newTableWriter(cmd), strings.Repeat("%v\t", strings.Count(header, "\t"))+"%v\n"
+	fmt.Fprintln(table, header)
+	for _, row := range rows {
+		fmt.Fprintf(table, format, listCells(row)...)
+	}
+	return table.Flush()
+}
+
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(0, count))) }
 
 func formatSeconds(seconds float64) string {
@@ -77,6 +82,13 @@ func formatFlag(value bool) string {
 		return "yes"
 	}
 	return "no"
+}
+
+func formatNode(node *block.NodeID, textForNil string) string {
+	if node == nil {
+		return textForNil
+	}
+	return node.String()
 }
 
 func isTerminal(stream any) bool {

@@ -139,7 +139,7 @@ func formatDefault(value reflect.Value) string {
 	case time.Duration:
 		return fmt.Sprintf("`%q`", regexp.MustCompile(`([hm])(0m)?0s$`).ReplaceAllString(typed.String(), "$1"))
 	case encoding.TextMarshaler:
-		if text, _ := typed.MarshalText(); string(text) != "0B" {
+		if text, _ := typed.MarshalText(); string(text) != "0" {
 			return fmt.Sprintf("`%q`", strings.Replace(string(text), "INFO", "info", 1))
 		}
 	}

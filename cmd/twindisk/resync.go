@@ -1,9 +1,13 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/daemon/config"
+)
 
 func newResyncCommand() *cobra.Command {
-	var rate byteSize
+	var rate config.Size
 	set := bindLocalNode(&cobra.Command{
 		Use: "set --min-rate SIZE", Short: "Set the minimum rate of resyncs and image checks, also of a running one",
 		Long: "Set the minimum rate of resyncs and image checks, also of a running one. They yield to\n" +

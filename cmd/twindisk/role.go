@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,16 +29,12 @@ func newSwitchoverCommand() *cobra.Command {
 	isRoleOnly := cmd.Flags().Bool("role-only", false, "move no VM: the former primary forwards its clients' requests")
 	restartsVMs := cmd.Flags().Bool("restart-vms", false, "shut the primary's VMs down, and start them on the other node")
 	cmd.MarkFlagsMutuallyExclusive("role-only", "restart-vms")
-	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, _ []string) error {
+	return bindStatus(cmd, func(cmd *cobra.Command, node localNode, status admin.Status, _ []string) error {
 		mode := admin.KeepVMsIfPossible
 		if *isRoleOnly {
 			mode = admin.RoleOnly
 		} else if *restartsVMs {
 			mode = admin.RestartVMs
-		}
-		status, err := node.readStatus(cmd.Context())
-		if err != nil {
-			return err
 		}
 		warnAboutUncheckedImages(cmd, status)
 		migrations, err := evacuatePrimary(cmd, node, status, mode)
@@ -100,7 +97,7 @@ func newConfirmPairCommand() *cobra.Command {
 // confirmLoss prints the node's problems and warning, and asks the operator unless isConfirmed.
 func confirmLoss(cmd *cobra.Command, node localNode, warning string, isConfirmed bool) error {
 	status, err := node.readStatus(cmd.Context())
-	if err != nil {
+	if err = cmp.Or(requireNodeChoice(cmd), err); err != nil {
 		return err
 	}
 	prompt := cmd.ErrOrStderr()
@@ -140,4 +137,30 @@ func changeRole(cmd *cobra.Command, node localNode, action func(context.Context)
 		return fmt.Errorf("%s succeeded, but reading the status failed: %w", cmd.Name(), err)
 	}
 	return printResult(cmd, status, "Node %s is %s, %s, in term %d.", status.Node, status.Role, status.State, status.Term)
+}
+
+const (
+	// vmStartTimeout bounds the wait for on_promote, whose attempts can take minutes if one VM cannot start.
+	vmStartTimeout      = 45 * time.Second
+	vmStartPollInterval = 100 * time.Millisecond
+)
+
+// waitForVMs follows a completed switchover. It waits until the new primary has finished on_promote, and warns about VMs that may not run.
+func waitForVMs(cmd *cobra.Command, node localNode) {
+	for deadline := time.Now().Add(vmStartTimeout); ; time.Sleep(vmStartPollInterval) {
+		status, err := node.readStatus(cmd.Context())
+		switch {
+		case err != nil: // The caller's next read of the status reports it.
+		case status.IsStartingVMs && time.Now().Before(deadline):
+			continue
+		case status.IsStartingVMs:
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the roles have changed, but on_promote has not finished after %v, so some VMs may not run. See `twindisk status`.\n", vmStartTimeout)
+		case status.HasVMProblem:
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: the roles have changed, but some VMs may not run.")
+			for _, problem := range status.Problems {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Problem:", problem)
+			}
+		}
+		return
+	}
 }

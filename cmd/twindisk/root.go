@@ -21,13 +21,17 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
+	addRemoteFlags(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
+	fleetCommand := newFleetCommand()
+	fleetCommand.AddCommand(newFleetRestartCommand())
 	root.AddCommand(
 		newStatusCommand(),
 		newTopCommand(),
 		newVolumeCommand(),
+		newBackupCommand(),
 		newVerifyCommand(),
 		newResyncCommand(),
 		newRepairCommand(),
@@ -46,7 +50,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newWitnessCommand(),
 		newClusterCommand(),
-		newFleetCommand(),
+		fleetCommand,
 		newVersionCommand(),
 	)
 	return root
@@ -71,7 +75,7 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	return group
 }
 
-// localNode is the node that a command's --config names.
+// localNode is the node that a command's --config or --pair names. In the latter case, config only has the sockets' paths.
 type localNode struct {
 	admin.Service
 	config *config.Node
@@ -80,6 +84,7 @@ type localNode struct {
 // bindLocalNode gives cmd the --config flag, and makes it call run with that node.
 func bindLocalNode(cmd *cobra.Command, run func(cmd *cobra.Command, node localNode, arguments []string) error) *cobra.Command {
 	cmd.Flags().String("config", config.DefaultNodePath, "the node's configuration `FILE`")
+	cmd.Annotations = map[string]string{nodeCommandAnnotation: "true"}
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
@@ -94,11 +99,10 @@ func bindLocalNode(cmd *cobra.Command, run func(cmd *cobra.Command, node localNo
 }
 
 func loadLocalNode(cmd *cobra.Command) (localNode, error) {
-	cfg, err := config.LoadNode(cmd.Flag("config").Value.String())
+	client, cfg, err := connectNode(cmd)
 	if err != nil {
 		return localNode{}, err
 	}
-	client := rpc.NewClient(cfg.ControlSocketPath())
 	client.OnCancel = func() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Cancelling, and waiting for the node's outcome, which its audit log will also have.")
 	}
@@ -106,7 +110,18 @@ func loadLocalNode(cmd *cobra.Command) (localNode, error) {
 		fmt.Fprintln(cmd.ErrOrStderr(), "The node's step was past cancelling, and has taken effect.")
 		cmd.SetContext(context.WithoutCancel(cmd.Context())) // The command still reads and prints its result.
 	}
-	return localNode{client, cfg}, nil
+	return localNode{client.Service, cfg}, nil
+}
+
+func connectNode(cmd *cobra.Command) (*rpc.Client, *config.Node, error) {
+	if isRemote(cmd) {
+		return connectRemoteNode(cmd)
+	}
+	cfg, err := config.LoadNode(cmd.Flag("config").Value.String())
+	if err != nil {
+		return nil, nil, err
+	}
+	return rpc.NewClient(cfg.ControlSocketPath()), cfg, nil
 }
 
 func requireFlag(cmd *cobra.Command, name string) {

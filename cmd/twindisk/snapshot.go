@@ -12,7 +12,6 @@ import (
 
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
-	"twindisk/internal/serve/snapshot"
 )
 
 // listedSnapshot is a snapshot as commands print it.
@@ -41,19 +40,21 @@ func newSnapshotCreateCommand() *cobra.Command {
 		}
 		return printSnapshots(cmd, node, created)
 	})
-	cmd.Flags().Var((*byteSize)(&spec.SpaceBytes), "space", "the scratch space for each volume's overwritten data (default: a tenth of the volume, at least 1G)")
-	cmd.Flags().DurationVar(&spec.MaxDelay, "max-delay", snapshot.DefaultMaxDelay, "the snapshot fails rather than delay a guest's request for longer")
+	addSnapshotFlags(cmd, &spec)
+	cmd.Flags().BoolVar(&spec.Track, "track", false, "also record all later changes, in a bitmap called SNAPSHOT")
 	return cmd
 }
 
+func addSnapshotFlags(cmd *cobra.Command, spec *admin.SnapshotSpec) {
+	cmd.Flags().Var((*config.Size)(&spec.SpaceBytes), "space", "the scratch space for each volume's overwritten data (default: a tenth of the volume, at least 1G, and what discards need)")
+	cmd.Flags().DurationVar(&spec.MaxDelay, "max-delay", 0,
+		"the snapshot fails rather than delay a guest's request for longer (default: 20s, or 2s for a slow scratch disk)")
+}
+
 func newSnapshotListCommand() *cobra.Command {
-	return bindLocalNode(&cobra.Command{
+	return bindStatus(&cobra.Command{
 		Use: "list [NAME...]", Short: "List the snapshots of all volumes, or of some", Args: cobra.ArbitraryArgs, ValidArgsFunction: completeVolumeName,
-	}, func(cmd *cobra.Command, node localNode, names []string) error {
-		status, err := node.readStatus(cmd.Context())
-		if err != nil {
-			return err
-		}
+	}, func(cmd *cobra.Command, node localNode, status admin.Status, names []string) error {
 		for _, name := range names {
 			if !slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name }) {
 				return fmt.Errorf("volume %q does not exist", name)
@@ -97,19 +98,14 @@ func printSnapshots(cmd *cobra.Command, node localNode, snapshots []admin.Snapsh
 	for _, next := range snapshots {
 		listed = append(listed, listedSnapshot{next, formatNBDURI(node.config, next.GetExportName())})
 	}
-	if isJSON(cmd) {
-		return printJSON(cmd, map[string]any{"snapshots": listed})
-	}
-	table := newTableWriter(cmd)
-	fmt.Fprintln(table, "SNAPSHOT\tSTATE\tCREATED\tSIZE\tSPACE USED\tURI")
-	for _, row := range listed {
+	const header = "SNAPSHOT\tSTATE\tCREATED\tSIZE\tSPACE USED\tURI"
+	return printTable(cmd, map[string]any{"snapshots": listed}, header, listed, func(row listedSnapshot) []any {
 		if row.State == admin.SnapshotFailed {
 			row.URI = "none: " + row.Failure
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s of %s\t%s\n", row.GetExportName(), row.State, row.CreationTime.Format(time.RFC3339),
-			formatBytes(row.Size), formatBytes(row.UsedBytes), formatBytes(row.SpaceBytes), row.URI)
-	}
-	return table.Flush()
+		space := formatBytes(row.UsedBytes) + " of " + formatBytes(row.SpaceBytes)
+		return []any{row.GetExportName(), row.State, row.CreationTime.Format(time.RFC3339), formatBytes(row.Size), space, row.URI}
+	})
 }
 
 // writeSnapshotRow adds a row to the status, if there is a snapshot.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/base/version"
 	"twindisk/internal/control/admin"
 )
@@ -58,6 +59,17 @@ func newAcknowledgeCommand() *cobra.Command {
 	})
 }
 
+// bindStatus is bindLocalNode for a command that starts from the node's status.
+func bindStatus(cmd *cobra.Command, run func(*cobra.Command, localNode, admin.Status, []string) error) *cobra.Command {
+	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return run(cmd, node, status, arguments)
+	})
+}
+
 // readStatus is GetStatus with a timeout, and without nil lists.
 func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("the node produced no status within "+statusTimeout.String()))
@@ -94,11 +106,7 @@ func watchStatus(cmd *cobra.Command, node localNode) error {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(watchInterval):
-		}
+		delay.Sleep(ctx, watchInterval)
 	}
 }
 

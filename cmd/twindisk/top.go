@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/daemon/metrics"
 )
 
@@ -46,11 +47,7 @@ func runTop(cmd *cobra.Command, node localNode, interval time.Duration, count ui
 		return err
 	}
 	for index := uint(0); count == 0 || index < count; index++ {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(interval):
-		}
+		delay.Sleep(ctx, interval)
 		current, err := node.GetStatistics(ctx)
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/control/admin"
+	"twindisk/internal/daemon/config"
 	"twindisk/internal/mirror/divergence"
 )
 
@@ -32,7 +33,7 @@ func newVerifyRunCommand() *cobra.Command {
 		if err = printScanResult(cmd, result, "the copies match"); err != nil || len(result.Divergences) == 0 {
 			return err
 		}
-		if countUnverifiable(result.Divergences) < len(result.Divergences) {
+		if countReports(result.Divergences).unverifiable < len(result.Divergences) {
 			return exitCodeError(exitFinding)
 		}
 		return errors.New("some ranges cannot be compared: see the node's log, and check both nodes' disks")
@@ -42,11 +43,9 @@ func newVerifyRunCommand() *cobra.Command {
 }
 
 func newVerifyStatusCommand() *cobra.Command {
-	return bindLocalNode(&cobra.Command{Use: "status", Short: "Show the progress of continuous verify"}, func(cmd *cobra.Command, node localNode, _ []string) error {
-		status, err := node.readStatus(cmd.Context())
-		if err != nil {
-			return err
-		}
+	return bindStatus(&cobra.Command{
+		Use: "status", Short: "Show the progress of continuous verify",
+	}, func(cmd *cobra.Command, _ localNode, status admin.Status, _ []string) error {
 		if isJSON(cmd) {
 			return printJSON(cmd, struct {
 				admin.VerifyStatus
@@ -98,7 +97,7 @@ func newRepairCommand() *cobra.Command {
 		}
 		err = printScanResult(cmd, result, "nothing to repair")
 		explainLostBlocks(cmd, spec, result.Divergences)
-		if err == nil && countUnrepaired(result.Divergences) > 0 {
+		if err == nil && countReports(result.Divergences).unrepaired > 0 {
 			return exitCodeError(exitFinding)
 		}
 		return err
@@ -130,8 +129,8 @@ func explainLostBlocks(cmd *cobra.Command, spec admin.RepairSpec, reports []dive
 // bindScope fills scope from cmd's optional VOLUME argument, --offset and --length.
 func bindScope(cmd *cobra.Command, scope *admin.Scope) {
 	flags := cmd.Flags()
-	flags.Var((*byteSize)(&scope.Offset), "offset", "the start of the range in VOLUME")
-	flags.Var((*byteSize)(&scope.Length), "length", "the length of the range (default: the rest of VOLUME)")
+	flags.Var((*config.Size)(&scope.Offset), "offset", "the start of the range in VOLUME")
+	flags.Var((*config.Size)(&scope.Length), "length", "the length of the range (default: the rest of VOLUME)")
 	cmd.Args, cmd.ValidArgsFunction = cobra.MaximumNArgs(1), completeVolumeName
 	cmd.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		// In a Scope these empty values would widen the range.
@@ -171,47 +170,40 @@ func printScanResult(cmd *cobra.Command, result admin.ScanResult, outcome string
 		if err := printReports(cmd, result.Divergences); err != nil {
 			return err
 		}
-		unverifiableCount := countUnverifiable(result.Divergences)
-		outcome = fmt.Sprintf("%d divergent ranges, %d not repaired", count-unverifiableCount, countUnrepaired(result.Divergences)-unverifiableCount)
-		if acceptedCount := countAccepted(result.Divergences); acceptedCount > 0 {
-			outcome += fmt.Sprintf(", %d accepted without a matching checksum", acceptedCount)
+		counts := countReports(result.Divergences)
+		outcome = fmt.Sprintf("%d divergent ranges, %d not repaired",
+			count-counts.unverifiable, counts.unrepaired-counts.unverifiable)
+		if counts.accepted > 0 {
+			outcome += fmt.Sprintf(", %d accepted without a matching checksum", counts.accepted)
 		}
-		if unverifiableCount > 0 {
-			outcome += fmt.Sprintf(", and %d unverifiable ranges", unverifiableCount)
+		if counts.unverifiable > 0 {
+			outcome += fmt.Sprintf(", and %d unverifiable ranges", counts.unverifiable)
 		}
 	}
 	return printResult(cmd, result, "Compared %s (%s read from each disk) in %.1f s: %s.", formatBytes(result.CoveredBytes), formatBytes(result.ReadBytes), result.Seconds, outcome)
 }
 
-func countReports(reports []divergence.Report, isCounted func(divergence.Report) bool) (count int) {
+// reportCounts describes the ranges of a scan. The unrepaired ones include the unverifiable ones.
+type reportCounts struct{ unrepaired, accepted, unverifiable int }
+
+func countReports(reports []divergence.Report) (counts reportCounts) {
 	for _, report := range reports {
-		if isCounted(report) {
-			count++
+		if !report.IsSettled() {
+			counts.unrepaired++
+		}
+		if report.Cause.IsAcceptance() {
+			counts.accepted++
+		} else if report.Cause == divergence.Unverifiable {
+			counts.unverifiable++
 		}
 	}
-	return count
-}
-
-func countUnrepaired(reports []divergence.Report) int {
-	return countReports(reports, func(report divergence.Report) bool { return !report.IsSettled() })
-}
-
-func countAccepted(reports []divergence.Report) int {
-	return countReports(reports, func(report divergence.Report) bool { return report.Cause.IsAcceptance() })
-}
-
-func countUnverifiable(reports []divergence.Report) int {
-	return countReports(reports, func(report divergence.Report) bool { return report.Cause == divergence.Unverifiable })
+	return counts
 }
 
 func printReports(cmd *cobra.Command, reports []divergence.Report) error {
-	table := newTableWriter(cmd)
-	fmt.Fprintln(table, "TIME\tVOLUME\tOFFSET\tLENGTH\tBLOCKS\tCAUSE\tDAMAGED NODE\tREPAIRED")
-	for _, report := range reports {
-		damagedNode, blocks := "unknown", fmt.Sprintf("%d-%d", report.FirstBlock, report.FirstBlock+report.BlockCount-1)
-		if report.DamagedNode != nil {
-			damagedNode = report.DamagedNode.String()
-		}
+	const header = "TIME\tVOLUME\tOFFSET\tLENGTH\tBLOCKS\tCAUSE\tDAMAGED NODE\tREPAIRED"
+	return printTable(cmd, nil, header, reports, func(report divergence.Report) []any {
+		blocks := fmt.Sprintf("%d-%d", report.FirstBlock, report.FirstBlock+report.BlockCount-1)
 		outcome := formatFlag(report.Repaired)
 		if report.Cause.IsAcceptance() {
 			outcome = "no, accepted"
@@ -219,8 +211,7 @@ func printReports(cmd *cobra.Command, reports []divergence.Report) error {
 		if report.Coarse {
 			blocks += " (coarse)"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", report.Time.UTC().Format(time.RFC3339), report.Volume,
-			report.Offset, report.Length, blocks, report.Cause, damagedNode, outcome)
-	}
-	return table.Flush()
+		at, damagedNode := report.Time.UTC().Format(time.RFC3339), formatNode(report.DamagedNode, "unknown")
+		return []any{at, report.Volume, report.Offset, report.Length, blocks, report.Cause, damagedNode, outcome}
+	})
 }

@@ -15,31 +15,43 @@ import (
 )
 
 func newVMsCommand() *cobra.Command {
-	return newGroupCommand("vms", "List, start, stop and migrate the VMs, through the hooks",
-		newVMsListCommand(), newVMsStartCommand(), newVMsStopCommand(), newVMsMigrateCommand())
+	return newGroupCommand("vms", "Define, list, start, stop and migrate the VMs, through the hooks",
+		newVMsListCommand(), newVMsStartCommand(), newVMsStopCommand(), newVMsMigrateCommand(), newVMsDefineCommand(), newVMsUndefineCommand())
+}
+
+func newVMsDefineCommand() *cobra.Command {
+	var values []string
+	cmd := bindLocalNode(&cobra.Command{
+		Use: "define NAME TEMPLATE VOLUME...", Short: "Store a VM's definition for both nodes; it stays off until `vms start`", Args: cobra.MinimumNArgs(3),
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		definition := admin.VMDefinition{Name: arguments[0], Template: arguments[1], Volumes: arguments[2:], Values: values}
+		if err := node.DefineVM(cmd.Context(), definition); err != nil {
+			return err
+		}
+		return printResult(cmd, definition, "VM %s is defined.", definition.Name)
+	})
+	cmd.Flags().StringArrayVar(&values, "set", nil, "a `KEY=VALUE` for the template's {{KEY}}; repeat it for each key")
+	return cmd
+}
+
+func newVMsUndefineCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "undefine NAME", Short: "Forget a stopped VM and its stored definition, and keep its volumes", Args: cobra.ExactArgs(1),
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		if err := node.UndefineVM(cmd.Context(), arguments[0]); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]string{"name": arguments[0]}, "VM %s is not defined.", arguments[0])
+	})
 }
 
 func newVMsListCommand() *cobra.Command {
-	return bindLocalNode(&cobra.Command{
+	return bindStatus(&cobra.Command{
 		Use: "list", Short: "Show each VM's state and node",
-	}, func(cmd *cobra.Command, node localNode, _ []string) error {
-		status, err := node.readStatus(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if isJSON(cmd) {
-			return printJSON(cmd, status.VMs)
-		}
-		table := newTableWriter(cmd)
-		fmt.Fprintln(table, "NAME\tSTATE\tNODE")
-		for _, vm := range status.VMs {
-			nodeName := "-"
-			if vm.Node != nil {
-				nodeName = vm.Node.String()
-			}
-			fmt.Fprintf(table, "%s\t%s\t%s\n", vm.Name, vm.State, nodeName)
-		}
-		return table.Flush()
+	}, func(cmd *cobra.Command, _ localNode, status admin.Status, _ []string) error {
+		return printTable(cmd, status.VMs, "NAME\tSTATE\tNODE", status.VMs, func(vm admin.VMStatus) []any {
+			return []any{vm.Name, vm.State, formatNode(vm.Node, "-")}
+		})
 	})
 }
 

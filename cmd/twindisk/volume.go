@@ -37,18 +37,42 @@ func newVolumeCommand() *cobra.Command {
 	return newGroupCommand("volume", "Manage the pair's volumes",
 		newVolumeCreateCommand(), newVolumeListCommand(), newVolumeResizeCommand(), newVolumeSetCommand(), newVolumeDeleteCommand(),
 		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeAcceptImageCommand(), newVolumeCompleteCommand(),
-		newVolumeXMLCommand(), newVolumeAttachCommand(), newVolumeAllowRestoreCommand(), newSnapshotCommand())
+		newVolumeXMLCommand(), newVolumeAttachCommand(), newVolumeAllowRestoreCommand(), newSnapshotCommand(), newBitmapCommand())
+}
+
+// bindCreation adds what all commands that create a volume share. The limits follow create, which they would slow down.
+func bindCreation(
+	cmd *cobra.Command, spec *admin.VolumeSpec, sizeUsage string, create func(*cobra.Command, localNode, []string) error,
+) *cobra.Command {
+	cmd.Flags().Var((*config.Size)(&spec.Size), "size", sizeUsage+"; units are binary")
+	cmd.Flags().StringVar(&spec.Serial, "serial", "", "the serial `NUMBER` that the guest sees, of up to 20 characters (default: from NAME)")
+	addLimitFlags(cmd)
+	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		spec.Name = arguments[0]
+		change := getLimitChange(cmd, spec.Name)
+		if _, err := change.Apply(admin.Limits{}); err != nil {
+			return err
+		}
+		if err := create(cmd, node, arguments); err != nil {
+			return err
+		}
+		if change != (admin.LimitChange{Name: spec.Name}) {
+			if err := node.SetVolumeLimits(context.WithoutCancel(cmd.Context()), change); err != nil {
+				return fmt.Errorf("volume %s is ready, but its limits need `twindisk volume set`: %w", spec.Name, err)
+			}
+		}
+		return printVolume(cmd, node, spec.Name)
+	})
 }
 
 func newVolumeCreateCommand() *cobra.Command {
 	var spec admin.VolumeSpec
-	cmd := bindLocalNode(&cobra.Command{
+	cmd := bindCreation(&cobra.Command{
 		Use: "create NAME --size SIZE", Short: "Create a volume that reads as zeros", Args: cobra.ExactArgs(1),
-	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
-		spec.Name, spec.Provisioning = arguments[0], getProvisioning(cmd)
+	}, &spec, "the size, such as 100G", func(cmd *cobra.Command, node localNode, _ []string) error {
+		spec.Provisioning = getProvisioning(cmd)
 		return createVolume(cmd, node, spec)
 	})
-	cmd.Flags().Var((*byteSize)(&spec.Size), "size", "the size, such as 100G; units are binary")
 	requireFlag(cmd, "size")
 	addSparseFlag(cmd)
 	addIfNotExistsFlag(cmd, &spec)
@@ -58,12 +82,17 @@ func newVolumeCreateCommand() *cobra.Command {
 
 func newVolumeAdoptCommand() *cobra.Command {
 	spec := admin.VolumeSpec{Provisioning: admin.Adopted}
-	cmd := bindLocalNode(&cobra.Command{
+	cmd := bindCreation(&cobra.Command{
 		Use: "adopt NAME [--path-a PATH] [--path-b PATH]", Short: "Replicate an existing raw file or block device in place", Args: cobra.ExactArgs(1),
 		Long: "Replicate an existing raw file or block device in place. The primary's image keeps\nits content, and the secondary's is overwritten to match it.",
-	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
-		spec.Name = arguments[0]
-		return createVolume(cmd, node, spec)
+	}, &spec, "grow the adopted volume to this size", func(cmd *cobra.Command, node localNode, _ []string) error {
+		if err := createVolume(cmd, node, spec); err != nil || spec.Size == 0 {
+			return err
+		}
+		if err := resizeVolume(cmd, node, spec.Name, spec.Size); err != nil {
+			return fmt.Errorf("volume %s is adopted, but needs `twindisk volume resize`: %w", spec.Name, err)
+		}
+		return nil
 	})
 	addIfNotExistsFlag(cmd, &spec)
 	addPathFlags(cmd, &spec, "the image on node %s")
@@ -103,36 +132,40 @@ func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) err
 		}
 	}
 	bar := newProgressBar(cmd, "initializing")
-	err := node.CreateVolume(cmd.Context(), spec, bar.update)
-	bar.clear()
-	if err != nil {
-		return err
-	}
-	return printVolume(cmd, node, spec.Name)
+	defer bar.clear()
+	return node.CreateVolume(cmd.Context(), spec, bar.update)
+}
+
+func resizeVolume(cmd *cobra.Command, node localNode, name string, size int64) error {
+	bar := newProgressBar(cmd, "initializing")
+	defer bar.clear()
+	return node.ResizeVolume(cmd.Context(), name, size, bar.update)
 }
 
 func newVolumeImportCommand() *cobra.Command {
 	var format string
 	var allowsQCOW2Header, allowsAnyHeader bool
-	cmd := bindLocalNode(&cobra.Command{
+	var spec admin.VolumeSpec
+	cmd := bindCreation(&cobra.Command{
 		Use: "import NAME {IMAGE --format FORMAT | NBD-URI}", Short: "Create a volume with the content of an image or an NBD export", Args: cobra.ExactArgs(2),
-	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+	}, &spec, "a larger size than the image's", func(cmd *cobra.Command, node localNode, arguments []string) error {
+		if isRemote(cmd) {
+			return errNeedsHost
+		}
 		if format == "" && !importer.IsNBDURI(arguments[1]) {
 			return errors.New(`required flag "format" not set: the format of an image is never guessed`)
 		}
 		createBar, copyBar, compareBar := newLoggedProgressBar(cmd, "initializing"), newLoggedProgressBar(cmd, "copying"), newLoggedProgressBar(cmd, "comparing")
-		err := importer.Import(cmd.Context(), node, importer.Options{
+		err := importer.Import(cmd.Context(), node.Service, importer.Options{
 			Name: arguments[0], Source: arguments[1], Format: imageformat.Format(format), Provisioning: getProvisioning(cmd),
+			Size: spec.Size, Serial: spec.Serial,
 			NBDSocketPath: node.config.NBDSocketPath(), AllowsQCOW2Header: allowsQCOW2Header, AllowsAnyHeader: allowsAnyHeader,
 			OnCreateProgress: createBar.update, OnCopyProgress: copyBar.update, OnCompareProgress: compareBar.update,
 		})
 		for _, bar := range []*progressBar{createBar, copyBar, compareBar} {
 			bar.clear()
 		}
-		if err != nil {
-			return err
-		}
-		return printVolume(cmd, node, arguments[0])
+		return err
 	})
 	var formatNames []string
 	for _, format := range importer.Formats {
@@ -147,33 +180,29 @@ func newVolumeImportCommand() *cobra.Command {
 }
 
 func newVolumeListCommand() *cobra.Command {
-	return bindLocalNode(&cobra.Command{Use: "list", Short: "List the volumes"}, func(cmd *cobra.Command, node localNode, _ []string) error {
-		volumes, err := node.listVolumes(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if isJSON(cmd) {
-			return printJSON(cmd, map[string]any{"volumes": volumes})
-		}
-		table := newTableWriter(cmd)
-		fmt.Fprintln(table, "NAME\tSIZE\tPROVISIONING\tSTATE\tATTACHED\tVHOST SOCKET\tLIMITS")
-		for _, volume := range volumes {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-				volume.Name, formatBytes(volume.Size), volume.Provisioning, volume.State, formatFlag(volume.Attached), volume.VhostSocket, formatLimits(volume.Limits))
-		}
-		return table.Flush()
+	return bindStatus(&cobra.Command{
+		Use: "list", Short: "List the volumes",
+	}, func(cmd *cobra.Command, _ localNode, status admin.Status, _ []string) error {
+		const header = "NAME\tSIZE\tPROVISIONING\tSTATE\tATTACHED\tVHOST SOCKET\tLIMITS\tSERIAL"
+		volumes := listVolumes(status)
+		return printTable(cmd, map[string]any{"volumes": volumes}, header, volumes, func(v listedVolume) []any {
+			return []any{
+				v.Name, formatBytes(v.Size), v.Provisioning, v.State, formatFlag(v.Attached), v.VhostSocket,
+				formatLimits(v.Limits), cmp.Or(v.Serial, "-"),
+			}
+		})
 	})
 }
 
 // resizeTarget is a size, or with a plus sign an increment.
 type resizeTarget struct {
-	byteSize
+	config.Size
 	isIncrement bool
 }
 
 func (r *resizeTarget) Set(text string) error {
 	r.isIncrement = strings.HasPrefix(strings.TrimSpace(text), "+")
-	return r.byteSize.Set(text)
+	return r.Size.Set(text)
 }
 
 func newVolumeResizeCommand() *cobra.Command {
@@ -181,7 +210,7 @@ func newVolumeResizeCommand() *cobra.Command {
 	cmd := bindLocalNode(&cobra.Command{
 		Use: "resize NAME --size [+]SIZE", Short: "Grow a volume, also while a guest uses it", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
-		size := int64(target.byteSize)
+		size := int64(target.Size)
 		if target.isIncrement {
 			volume, err := node.findVolume(cmd.Context(), arguments[0])
 			if err != nil {
@@ -189,10 +218,7 @@ func newVolumeResizeCommand() *cobra.Command {
 			}
 			size += cmp.Or(volume.ReadySize, volume.Size) // So a repetition finishes an interrupted growth.
 		}
-		bar := newProgressBar(cmd, "initializing")
-		err := node.ResizeVolume(cmd.Context(), arguments[0], size, bar.update)
-		bar.clear()
-		if err != nil {
+		if err := resizeVolume(cmd, node, arguments[0], size); err != nil {
 			return err
 		}
 		return printVolume(cmd, node, arguments[0])
@@ -203,15 +229,11 @@ func newVolumeResizeCommand() *cobra.Command {
 }
 
 func newVolumeDeleteCommand() *cobra.Command {
-	return bindLocalNode(&cobra.Command{
+	return bindStatus(&cobra.Command{
 		Use: "delete NAME", Short: "Delete a volume that no client uses", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
-	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
-		ctx, name := cmd.Context(), arguments[0]
-		status, err := node.readStatus(ctx)
-		if err != nil {
-			return err
-		}
-		if err := node.DeleteVolume(ctx, name); err != nil {
+	}, func(cmd *cobra.Command, node localNode, status admin.Status, arguments []string) error {
+		name := arguments[0]
+		if err := node.DeleteVolume(cmd.Context(), name); err != nil {
 			return err
 		}
 		existed := slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name })
@@ -280,8 +302,7 @@ func addPathFlags(cmd *cobra.Command, spec *admin.VolumeSpec, usageFormat string
 	}
 }
 
-func (n localNode) listVolumes(ctx context.Context) ([]listedVolume, error) {
-	status, err := n.readStatus(ctx)
+func listVolumes(status admin.Status) []listedVolume {
 	volumes := []listedVolume{}
 	for _, volume := range status.Volumes {
 		state := volumeReady
@@ -292,18 +313,16 @@ func (n localNode) listVolumes(ctx context.Context) ([]listedVolume, error) {
 		}
 		volumes = append(volumes, listedVolume{volume, state})
 	}
-	return volumes, err
+	return volumes
 }
 
 func (n localNode) findVolume(ctx context.Context, name string) (listedVolume, error) {
-	volumes, err := n.listVolumes(ctx)
-	if err != nil {
-		return listedVolume{}, err
-	}
+	status, err := n.readStatus(ctx)
+	volumes := listVolumes(status)
 	if index := slices.IndexFunc(volumes, func(volume listedVolume) bool { return volume.Name == name }); index >= 0 {
 		return volumes[index], nil
 	}
-	return listedVolume{}, fmt.Errorf("volume %q does not exist", name)
+	return listedVolume{}, cmp.Or(err, fmt.Errorf("volume %q does not exist", name))
 }
 
 // printVolume follows a change that has taken effect, so it ignores the cancellation of cmd.
@@ -317,8 +336,8 @@ func printVolume(cmd *cobra.Command, node localNode, name string) error {
 
 func completeVolumeName(cmd *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 	if node, err := loadLocalNode(cmd); err == nil && len(arguments) == 0 {
-		volumes, _ := node.listVolumes(cmd.Context()) // A node that is down offers no names.
-		for _, volume := range volumes {
+		status, _ := node.readStatus(cmd.Context()) // A node that is down offers no names.
+		for _, volume := range status.Volumes {
 			names = append(names, volume.Name)
 		}
 	}

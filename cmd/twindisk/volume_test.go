@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/control/admin"
-	"twindisk/internal/daemon/rpc/rpctest"
+	"twindisk/test/support/rpctest"
 )
 
 func TestCancellationAfterReplyDoesNotFailVolumeCommand(t *testing.T) {

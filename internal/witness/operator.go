@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/delay"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness/setup"
@@ -132,9 +133,7 @@ func (o *Operator) CheckSilence(ctx context.Context, pair string, period time.Du
 		if err := o.checkNoReportSince(ctx, pair, before.Get().Header.Revision); err != nil || isLastCheck {
 			return err
 		}
-		select {
-		case <-time.After(min(silenceCheckInterval, time.Until(deadline))):
-		case <-ctx.Done():
+		if !delay.Sleep(ctx, min(silenceCheckInterval, time.Until(deadline))) {
 			return ctx.Err()
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/platform/dialer"
 	"twindisk/internal/platform/pki"
 	"twindisk/internal/witness/setup"
@@ -138,12 +139,7 @@ func callAnyMember[T any](ctx context.Context, p *memberPool, call func(context.
 				response, err := call(ctx, p.members[index])
 				answers <- answer{index, response, err}
 				// This member may recover long before the request to an unresponsive one times out.
-				for err != nil {
-					select {
-					case <-ctx.Done():
-						return
-					case <-time.After(hedgeDelay):
-					}
+				for err != nil && delay.Sleep(ctx, hedgeDelay) {
 					if response, err = call(ctx, p.members[index]); err == nil {
 						answers <- answer{index, response, nil}
 					}

@@ -32,6 +32,8 @@ type Summary struct {
 	// ListenAddress and PeerAddress are the node's settings.
 	ListenAddress string `json:"listen_address,omitzero"`
 	PeerAddress   string `json:"peer_address,omitzero"`
+	// ControlAddress is empty if the node has no control API over TLS.
+	ControlAddress string `json:"control_address,omitzero"`
 	// VerifyOverdue reports that some block has not been compared for a whole verify period.
 	VerifyOverdue bool `json:"verify_overdue,omitzero"`
 	HasVMProblem  bool `json:"has_vm_problem,omitzero"`
@@ -43,6 +45,11 @@ type Summary struct {
 	Warnings []string `json:"warnings,omitzero"`
 	// CertificateWarning describes the certificate that expires first, if that is soon.
 	CertificateWarning string `json:"certificate_warning,omitzero"`
+	// A node before 0.5.0 publishes none of these. VMCount counts the pair's VMs, in any state.
+	Version string      `json:"version,omitzero"`
+	Space   admin.Space `json:"space,omitzero"`
+	Load    admin.Load  `json:"load,omitzero"`
+	VMCount int         `json:"vm_count,omitzero"`
 }
 
 func summarizeStatus(status admin.Status, now time.Time) Summary {
@@ -56,6 +63,7 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		CanFailOver:           status.CanFailOver,
 		ListenAddress:         status.ListenAddress,
 		PeerAddress:           status.PeerAddress,
+		ControlAddress:        status.ControlAddress,
 		HasVMProblem:          status.HasVMProblem,
 		IsChecking:            status.IsChecking(),
 		VolumeCount:           len(status.Volumes),
@@ -65,6 +73,7 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		Problems:              limitTexts(status.Problems),
 		Warnings:              limitTexts(status.Warnings),
 	}
+	summary.Version, summary.Space, summary.Load, summary.VMCount = status.Version, status.Space, status.Load, len(status.VMs)
 	if len(summary.Problems) > 0 {
 		summary.Problem = summary.Problems[0]
 	}

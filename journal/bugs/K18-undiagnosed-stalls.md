@@ -10,6 +10,7 @@
 
 **Cause.** Unknown. The machines were shared, so CPU starvation may explain some.
 
-**Tried.** Nothing. Each needs a long run on an otherwise idle machine.
+**Tried.** Three runs of ten minutes on an otherwise idle machine, two at 100,000 writes/s and one at 2 GB/s, had no write over 89 ms. An hour on an overloaded machine had no exclusion or reconnection, and no guest stalled for over 273 ms.
+None of them had faults or restarts.
 
-**Since then,** single slow requests were [traced](../design/stalls.md) to `khugepaged` and to garbage collections, which explains stalls of up to 70 ms. None of the longer events has been reproduced.
+**Since then,** single slow requests were [traced](../design/stalls.md) to `khugepaged` and to garbage collections, which explains stalls of up to 70 ms. At 100,000 writes/s, [some stalls of up to 37 ms](../design/stalls.md#ten-minutes-at-100000-writess) match neither those nor steal time. None of the longer events has been reproduced.

@@ -10,4 +10,6 @@
 
 **Cost.** A backup reads the snapshot's data twice, and keeps the snapshot for longer. `qemu-img compare` has no rate limit, and reads with one request at a time. A first attempt with QEMU's throttle filter failed the tests, and made the script hard to read.
 
-**Test.** `TestBackupScriptFailsWithoutTheFilesTables`.
+**Since 0.5.0,** `backup create` replaces the script. It reads each file back, and compares it with a digest of what the snapshot sent.
+
+**Test.** `TestBackupFailsIfItsFileDoesNotReadBack` and `TestFullTarget`.

@@ -6,6 +6,6 @@
 QEMU 7.2 also starts a paused VM's queues when it reconnects, and does not stop them again for a save.
 
 **Rule.** A grant records in the run directory that a queue runs, from its first start until a `GET_VRING_BASE` leaves no running queue and no request in the in-flight region. `PrepareTransfer` refuses a VM with such a grant.
-The VM can be saved once it has run with its disk. The field is no state of a volume, so the recovery model does not have it. It must be stored: after a restart, a paused VM's new connection says nothing about the earlier one.
+The VM can be saved once it has run with its disk. The attachment model has the field, as the rule `StoredRunningQueue`. It must be stored: after a restart, a paused VM's new connection says nothing about the earlier one.
 
 **Tests.** `TestVMThatWasPausedWithoutItsDiskIsSavedOnlyAfterItHasRun` in `test/attach`, whose save completed without the rule, and `TestRegionReportsRequestsUntilTheyArePublished`. No test restores such a save.

@@ -6,10 +6,12 @@
 
 **Cause.** A replica has one condition, and `ImageReplaced` took the place of `Outdated`. That condition vouches for the checksum table, which lacked the missed writes.
 
-**Fix.** The two together, in either order, give `RolledBack`, which is never a source.
+**Fix.** The two together, in either order, give the condition `OutdatedAndReplaced`, which is never a source.
 
-**Cost.** The node then counts as possibly restored, so it needs its peer or the witness.
+**First fix.** It used `RolledBack`. That also says that the node may have been restored, so after a restart of the witness the pair needed an operator.
+Two of the first 9,000 fresh seeds met that: `TestReplacedImageOfOutdatedReplicaNeedsNoOperator`.
+A sole node also needed a promotion, which failed the unanswered writes of its other volumes. Its excluded peer is now the source, as for any outdated replica.
 
-**What remains.** That seed now needs a forced promotion. After it, the read of a block of another volume fails, which had an unanswered write when the peer's disk was emptied. The oracle rejects that failure, and its cause was not examined. The model has no replaced image beside an outdated replica.
+**Model.** The rule is `OutdatedOutlastsReplacement`. Adding replaced images to the model also found [L422](L422-replaced-image-hides-payload.md).
 
 **Test.** `TestOutdatedReplicaWithReplacedImageIsNoSource`, and the fault point `replaced-image-hides-outdated`.

@@ -24,4 +24,10 @@ so the node also notes 8 writes every 10 s, and reads those with the next probe.
 **Tried.** Verify compared four of each volume's newest writes, which the checkpoint lists, on each connection and once a minute. With those 70 lines the script passed.
 But a slow sector under such a write then took the pair out of sync (`TestCleanStopDoesNotReadSlowSector`, 4 of 4 seeds), so the change was dropped.
 
-**Expected failure.** `L66-rollback-under-running-daemon.py`: all 1,000 reads fail after the failover, and none in the control.
+**Fixed again,** in about 90 lines. Each node rereads the checkpoint's 32 samples by itself, without a lock and without counting a stall, after its start and once a minute.
+Half of them are the newest writes. Each of the others is replaced half as often as the one before, so they reach back 500,000 writes with no further state.
+A guest that rewrites all sampled blocks still hides the rollback until verify meets it, as in [L194](L194-rollback-beside-larger-hot-set.md).
+
+**Rejected.** The image's modification time shows a foreign write only on an idle volume, and neither it nor inotify sees a rollback below the file system.
+
+**Tests.** `TestRollbackUnderRunningNodeIsNoticed`, with the fault point `skip-probe`, and the three tests of 0.4.0 with a slow sector under a probe.

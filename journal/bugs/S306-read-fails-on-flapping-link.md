@@ -1,11 +1,13 @@
-# S306: an outdated primary fails a read while its link keeps breaking
+# S306: an outdated primary failed a read while its link kept breaking
 
-**Found by** seed 377 of `TestRandomFaults` on 2f6ff81b. **State:** open, not diagnosed, and with no expected failure.
+**Found by** seed 377 of `TestRandomFaults` on 2f6ff81b. **State:** fixed.
 
-The link broke five times in 100 ms, and the primary's disk was full. A read of missed blocks then failed although the peer had an intact copy. No wrong data was returned.
+**How it showed.** The link broke five times in 100 ms, and the primary's disk was full. A read of missed blocks then failed although the peer had an intact copy.
 
-On that commit, reads did not copy missed blocks to the primary's image. Without that change the seed passes, but the fault probably remains. Not counting a lost link against `maxFetchRetryCount` did not fix it.
+**Cause.** The link ended while the copy to the primary's image failed. The job returned that failure, and the read took it for a verdict.
 
-```sh
-go test ./test/simulation -run 'TestRandomFaults$' -args -first-seed 377 -seeds 1 -trace-block vm01:2
-```
+**Wrong guesses.** `maxFetchRetryCount`, and `errNoSource`. One print in the failing branch settled it.
+
+**Fix.** A read accepts no failure from a link that has ended since, whatever the error.
+
+**Test.** `TestReadOfOutdatedPrimaryOutlastsItsLink`, with the fault point `read-fails-with-its-link`.

@@ -11,3 +11,5 @@
 **Test.** `TestShortResyncAttemptsMakeProgress`. Its first version was too small: the periodic timer fell into an attempt, and finished the resync without the fix.
 
 **Cost.** Up to seven further syncs of each volume that such a resync has written. The first attempt of each process of the primary keeps only the periodic checkpoint.
+
+**In 0.5.0** the script nearly failed again, because an image took [one allocating write for each commit](../design/resync.md#one-allocating-write-for-each-commit).

@@ -1,6 +1,6 @@
 # S50: snapshot delays guest
 
-**Found by** a model that tested the operator's tools. **State:** fixed.
+**Found by** a model that tested the operator's tools. **State:** fixed for discards, and open for writes.
 
 **How it showed.** A snapshot delayed a write behind queued discards for 5.5 s, with a `--max-delay` of 2 s.
 
@@ -9,7 +9,7 @@
 **Fix.** The waits of zeroings add up for as long as a request awaits admission, and fail the snapshot at `--max-delay`. A first version [declined discards](L150-discard-leaves-old-data.md) and [added up too much](S90-short-zeroings-fail-snapshot.md).
 With the finder's script the write took 2.4 s, and 0.8 s with a limit of 0.5 s. That includes the execution of the discards before it.
 
-**Cost.** A guest that keeps several large zeroings over data in flight for that long fails the snapshot, even if each is short.
+**Cost.** A guest that keeps eight large zeroings over data in flight for that long fails the snapshot, even if each is short. So the sum applies only to an explicit `--max-delay`, and [the default](../design/snapshots.md#discards) is 20 s for each request that the node has taken.
 
 **Test.** `TestQueuedZeroingsShareOneMaxDelay`.
 

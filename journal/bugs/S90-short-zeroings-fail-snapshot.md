@@ -1,6 +1,6 @@
 # S90: short zeroings beside writes failed a snapshot
 
-**Found by** a model that tested the fixes on the clients' side. **State:** partly fixed.
+**Found by** a model that tested the fixes on the clients' side. **State:** fixed.
 
 **How it showed.** A snapshot failed for a delay of over 2 s, although the slowest request took 0.07 s.
 
@@ -8,10 +8,7 @@
 
 **Fix.** They add up only while a request awaits admission, since only then can others wait unseen in a front end. That failure has its own message.
 
-**Left.** Two clients whose large zeroings alternate look like one deep queue, and can still fail the snapshot early.
+**Second fix.** Two clients whose large zeroings alternated still looked like one deep queue, since each awaited admission. A large zeroing is now admitted before its copies, so the gate sees each one's own wait.
+With the finder's script, the slowest request took 1.9 s of the permitted 5 s, and the snapshot stayed ready in 5 of 5 runs.
 
-**Test.** `TestQueuedZeroingsShareOneMaxDelay/one_at_a_time_beside_writes`.
-
-**Rejected,** without a trial. Resetting the sum whenever a zeroing ends with no request behind it would let one idle client hide the deep queue of another. The gate would have to know each request's queue, and what waits in it.
-
-**Expected failure.** `S90-alternating-zeroings-fail-snapshot.py`: with two clients, the snapshot failed although the slowest request took 1.8 s of the permitted 5 s. With one, it stays ready.
+**Tests.** `TestQueuedZeroingsShareOneMaxDelay/one_at_a_time_beside_writes` and `/two_clients_alternate`.

@@ -1,5 +1,36 @@
 # Repeating the promise check on the final code
 
+## The manual and the package, release 0.5.0
+
+A model followed the pages below from their text, with the package of 2ea8977b, built from a `file://` clone. Each of nine hosts was a Debian 12 container with its own systemd,
+address, sshd and libvirt 9.0: an operator, three witness members, two pairs and a spare. The guests ran Linux under emulation, and synced a counter on ext4 each second.
+A "power loss" killed a container, and kept the page cache. The load average was 170 to 290, so no time here is a measurement.
+
+| Page | Followed | Stumbled, and changed |
+|---|---|---|
+| First pair, Running VMs | All, with libvirt, a written definition and a template | Right after `cluster up`, `fleet status` showed the nodes' first reports. Nothing said to create `domains/` |
+| Planned work | All three | The peer says `no-quorum` for a moment before `degraded` |
+| Backups | All four, by the systemd unit, without a guest agent | Nothing said to create `backups/`, or that a suffix changes the serial numbers |
+| Customers | All three | Removing a definition before the stop left the domain defined in libvirt. The runbook now stops first, and `vms undefine` forgets the stop. A migration needs the primary's host name |
+| Disks and servers | All five; one copy by a full disk | A new address also belongs in `control_address`. `scp -r` turned a generated link into a file, which `status` named |
+| A divergence report | A repaired block, and `no-good-copy` | |
+| A slow pair | Steps 1 to 4, and the route | The container refused the `sysctl` |
+| No node serves | All six. Of the confirmations, the lost record; `TestArchivesOfCurrentFormatOpenWhole` has the other | A node that had served alone and lost its disk still needs a forced promotion after `confirm-witness` |
+| Repairing the witness | All three; `reclaim-space` on a witness that was not full | The operator's `fleet.toml` was not copied after a change of address |
+| Stolen keys | A node's key, a member's, and the CA | A pair that could not fail over was therefore not restarted, and lost the witness with the old CA. The page demands every host |
+| Upgrade | From the package of 0.4.0, under a running guest; `fleet restart` | For about a second after the primary's start, `vms list` showed its running VM as `down`, from the peer's list. **Not changed** |
+
+Not followed: Moving from DRBD, plain QEMU, an external etcd, releases before 0.4.0, and Prometheus.
+After each failover, move and upgrade the guest found its last synced counter, or ran on. After a rollback, a restore or a forced promotion it found the expected earlier one.
+
+`make demo` passed in the clone, and `twindisk demo` from the installed package, although the busy machine sustained only 6,000 of its 20,000 writes a second there.
+Unpacked from a package that was built in the checkout at 439c6cdf, it passed on 12 idle cores, with 19,975 writes a second.
+40 mutating guests of `twindisk-guest` also ran on an installed pair, at 2,000 writes a second, without an error or a divergence.
+All 30 fuzz targets ran for 10 s each with one worker, and found nothing. That is only 258 and 485 inputs for the two of vhost-user. [The witness's load](fleet-status.md#measurements) has its own page.
+
+Of the operator trial's friction, one row remains: the `Unchecked` line shows progress, but no time left. `vms start` with a wrong name says so, though inside the hook's error.
+`deadcode` lists only what tests and models use: the blocking client of the load generator, four small helpers, and table A's two functions.
+
 ## One machine, release 0.2.1
 
 A model that wrote none of the code ran the check twice, because the first candidate, 826424b, lost a write. Each was built from an archive

@@ -30,7 +30,27 @@ These are three alternated runs. The first version had one connection, which `pe
 | The replication link | It ends with the session, and a failed disk ends the session |
 | A connection of its own for the calls | A lease could then be renewed while no request gets through. Calls pass the queued requests of the first lane instead |
 
-The ratio of a forwarded write's p99 to a local one's is not measured, because the front ends do not use the `Router` yet.
+## Forwarded `peak`
+
+The first runs had a p99 of 0.45 to 1.4 s. **That was a shortage of CPUs:** forwarded `peak` takes 5.1 cores in the daemons, against 3.5, beside up to 4 for the guests, and those runs shared 10.
+There, 20,000 writes/s still give 0.95 s, and 71 ms even without forwarding. On 32 idle vCPUs the same build had 1.5 and 1.7 ms, or 2.3 and 3.1 times the local p99.
+
+Variants then alternated in slots of 0.5 s within one run at 20,000 writes/s on tmpfs. Each figure is the median of five slots, in µs. The local p50 and p99 were 175 and 557. Commit b3f6ca9f has the switches.
+
+| Variant | p50 | p99 | Cores | Kept |
+|---|---|---|---|---|
+| As it was. Volume IDs are odd, so only **two of the four lanes** carried requests | 385 | 1,237, and 4,358 in one slot | 5.1 | |
+| All four lanes | 367 | 1,229, and at most 1,540 | 5.8 | Yes |
+| 8 lanes; 16 | 344; 356 | 1,147; 1,253 | 5.4; 5.8 | No |
+| Large requests spread over 8 lanes, without any order | 342 | 1,081 | 4.9 | No: too little for a reordering |
+| 8 lanes, and no batching delay in the mailboxes | 358 | 1,221 | 5.4 | No |
+| 8 lanes, and spinning in the middle of a payload | 342 | 1,188 | 5.4 | No |
+| 8 lanes, and the secondary polls like a primary | 338 | 1,130 | 5.6 | Yes |
+| 8 lanes, and large requests wake up to 5 workers | 334 | 1,049 | 5.9 | No |
+| 8 lanes, and **a further worker from a load of 0.6 instead of 0.9** | 240 | 758 | 9.2 | Yes, from 16 CPUs |
+
+So the wrong guess was the lanes. A forwarded write has about twice as many turns, and waited for a nearly full worker before each. The last row buys 35% with 3.8 cores.
+Forwarding is temporary, so a node pays that only while a lane carries 1,000 requests a second.
 
 ## Buffers
 

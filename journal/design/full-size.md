@@ -143,3 +143,45 @@ a137c38, with fresh data on 40 volumes of 248 MiB and a cache of 1 MiB. Cells ar
 
 In the first two rows the cost is below the noise. **On the shared disk T10 is missed, at about twice the p99.** The likely cause is that each write-back flushes that disk's volatile cache five times, and 2fc8806's never.
 Several segments for each set of syncs would be next to try.
+
+## One hour of format 5
+
+Commit c31727fc, `DATA_VOLUMES=4 CHECKSUM_CACHE_SIZE=1MiB bench/full-size.sh up`, and then `load` with `TOUCHED=1GiB GUEST_FLAGS='--rate 10000 --wait sleep --threads 1'`.
+**The machine was overloaded throughout:** its 20 vCPUs ran other builds and tests, at a load average of 80 to 380. So this run shows correctness, memory and metadata I/O, and says nothing about latency.
+
+There were 40 volumes of 100 GB. The four busiest were reflinks of non-zero data, as above, and the other 36 sparse files on tmpfs. The guests wrote fresh data to 1 GiB spread over all 4 TB, whose checksums exceed that cache.
+Verify ran at a fixed rate, so it read only allocated data. Both nodes' logs and tables were on one ext4 loop device in memory. Adopting the 400 GB took six minutes.
+
+| Minutes | Median of the intervals' p50s; p99s, in ms | Intervals of 30 s with a p99 over 1 s | Anonymous memory at the end, MiB | Metadata of both nodes, MB/s read; written |
+|---|---|---|---|---|
+| 0 to 10 | 4.7; 36 | 7 | 290; 264 | 19.0; 225 |
+| 10 to 20 | 2.6; 13 | 0 | 292; 268 | 19.2; 226 |
+| 20 to 30 | 12; 2,240 | 14 | 307; 268 | 18.8; 230 |
+| 30 to 40 | 4.8; 36 | 0 | 308; 268 | 19.2; 222 |
+| 40 to 50 | 5.8; 39 | 2 | 311; 272 | 19.0; 223 |
+| 50 to 60 | 2.5; 14 | 0 | 312; 273 | 19.3; 222 |
+
+- 36 million writes and 18 million reads had no error or wrong read. Neither node logged a warning, reconnected or reported a divergence, and no guest stalled for over 273 ms.
+- **The p99 was not flat.** The pair and the guests fell up to 12.5 s behind, and caught up each time. The p99 of the whole hour is 9.2 s, and the generator's own lag 8.7 s. The last minutes were no slower than the best early ones.
+- The memory grew by 22 and 9 MiB after the first ten minutes, in steps. The primary's largest ones came with the largest backlog.
+- The metadata writes now include the logged payloads.
+- Verify read 57.6 MB/s, which projects to 19.3 hours for 4 TB. At a fixed rate, `verify.read_bytes` advances only at the end of each window, so here every nine or ten minutes.
+
+A first attempt at 20,000 writes/s got only 13,500 to 17,700 out of that machine, and was ended after eleven minutes. The script had also kept the log of 8 MiB that a pair without volumes gets, which is fixed.
+
+## Ten minutes at 2 GB/s
+
+Commit 58a56750, the load of row `T7-40` with 4 GiB touched: one run on an otherwise idle 32-vCPU AMD EPYC VM, without 0.4.0 beside it. It held 15,301 writes/s of 128 KiB, and the copies matched.
+The write p50 was 331, the p99 960 and the longest write 10.6 ms. The nodes took 4.23 + 3.33 cores, so the goal of 3 is missed.
+
+| Minute | 0.5 | 2 | 4 | 6 | 8 | 10 |
+|---|---|---|---|---|---|---|
+| The primary's anonymous memory, MiB | 154 | 177 | 193 | 209 | 216 | 230 |
+| The secondary's | 155 | 195 | 222 | 231 | 237 | 238 |
+
+**The primary's memory is not flat yet.** It rose in steps of up to 13 MiB, and was not profiled.
+The guess is that allocations reach further pages of the heap's reserve for garbage, which would end near the 310 MiB of the other long runs.
+
+## Ten minutes on 30 TB
+
+The 30 TB were 200 sparse volumes of 150 GB on tmpfs, with 8 GiB written. Verify read those again and again at 367 MB/s, which projects to 22.7 hours. [The stalls](stalls.md#ten-minutes-at-100000-writess) has both runs.

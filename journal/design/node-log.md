@@ -70,6 +70,7 @@ declares it durable. Otherwise it is the end, and the up to three valid batches 
 - **How far to search for a later batch.** The fifth batch after a damaged one always declares it durable, so a window of 1.3 MiB would do for one
   bad sector, and a batch of the previous lap could end the search. That would save the 40 to 100 ms between the first two rows above. But zeroed
   extents and dropped writes have any length, and the early end then passes a gap as a torn end. The reader searches all free space, except after a clean stop.
+  After a crash of the daemon alone it searches 8 MiB: the run directory gets each durable offset before a batch declares it, so it exposes every gap by itself.
 - **Stale batches.** A run that starts at a torn end can end exactly where an abandoned batch begins. The previous batch's checksum exposes that. It does not
   expose an abandoned batch *at* the start of a run that has written nothing, which returns when a mirror is readable again. So the header lists the
   last 128 runs with their starts, and is durable before a run's first batch. The chain then only covers a log whose unretired part has more runs.

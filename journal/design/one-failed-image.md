@@ -35,10 +35,5 @@ With an image failure and one restore, the model has 4.3 million states, and non
 - A replica that needs a full comparison cannot become outdated, since no dirty set describes it. Its node stays excluded.
 - A hung image still counts as a hung disk.
 - Verify skips the volume, so its only copy is checked only by reads.
-- On an outdated primary, a write is followed by a flush, and a read of a dirty block takes two round trips.
+- On an outdated primary, a write is followed by a shared flush, and a read of a dirty block takes a round trip. [S305](../bugs/S305-outdated-primary-is-slow.md) has the costs that were removed.
 - With `degraded_writes = "refuse"`, a write that one image fails is failed at once.
-
-## Reads of an outdated primary are slow
-
-Each read of a missed block, also for the edge of a partial write, is a whole reconciliation: it syncs the failed image, examines both copies, fetches the block, and tries the copy again.
-On an overloaded machine one campaign's volume fell from about 120 to 35 requests a second, and a burst outlasted the campaign's timeout. Skipping that copy gained too little. The larger cost was a flush for each write: see [S305](../bugs/S305-outdated-primary-is-slow.md).

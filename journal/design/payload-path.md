@@ -11,7 +11,7 @@ The rules are in [the architecture](../../docs/internals/architecture.md#the-pay
 | Write-back starts at once | After 50 ms, one pass for each volume, with 2 writes in flight | Each pass costs a sync. See the delays below |
 | A checkpoint appends pending payloads again | It lags by up to an eighth of the ring, and stores older payloads in the volume's state | Appending needs ring space at the moment when the ring is full |
 | A replay writes to the image | It restores the payloads in memory. They are written after table A | A restored log would replace later writes |
-| Any small write | Only writes to blocks that are known to be allocated | ENOSPC must reach the guest before the acknowledgement |
+| Any small write | Only writes to blocks that are known to be allocated, and [only where that gains](when-to-log.md) | ENOSPC must reach the guest before the acknowledgement |
 | A large write waits for the payloads that it overlaps | It is logged too | It would wait for up to a pass |
 
 Two rules came from tests, and not from the model:
@@ -73,7 +73,7 @@ Under saturation the share is full, and a base-path write over a payload waits f
 | Small steps only | 60, 56, 56 | 35,586, 36,143, 21,905 |
 | **Larger steps** | 64, 66, 76 | 3,668, 3,250, 3,156 |
 
-That is 0.86 times 0.4.0's rate, and T6 requires 1.25. A saturated volume gains nothing from payloads, so the next step is to stop logging while it has a backlog.
+That is 0.86 times 0.4.0's rate, and T6 requires 1.25. A saturated volume gains nothing from payloads, so it now [writes through](when-to-log.md).
 
 ## Open
 

@@ -67,7 +67,7 @@ The nodes log how long an offer, a load and a claim take. Their sum leaves out Q
 | `peak`, 10 CPUs, which did not carry it: its p99 was 50 s | 12 | 187 ms | 34, 53 ms | 40, 59 ms |
 | 1,000 writes/s under libvirt, at a load average of 250 to 330 on 22 CPUs | 40 | 99 ms | 66, 798 ms | 50, 733 ms |
 
-No guest saw an error or a wrong byte. **The target of 20 ms beside `peak` is not shown.** Two runs of 40 migrations on 32 CPUs were cut off at 160 s, before they printed anything: a migration takes about 4 s with its checks.
+No guest saw an error or a wrong byte. [Later runs](failure-figures-of-0.5.md#migrations) beside `peak` at 10,000 writes/s had a median of 6 ms, and a longest sum of 21 ms.
 If it is missed on a quiet host, try these first: the control loop runs in the background while the node is busy, and an offer flushes before it stores the save ID, which flushes again.
 
 Both servers were rebooted in turn under 40 Linux guests and libvirt, at a load average of about 280, and no guest rebooted. The switchovers took 98 and 90 s.

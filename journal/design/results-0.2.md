@@ -103,7 +103,7 @@ These releases had no write log, and their targets have other numbers and limits
 ### Method
 
 The machine is an otherwise idle 32-vCPU AMD EPYC VM with Linux 6.18, one virtio disk and ext4. Both nodes and the load run on it, with 40
-sparse volumes of 100 GB, 1 GiB prefilled, and verify at 55 MB/s. [Simulated guests](../../docs/internals/guest.md) describes the profiles. QEMU quorum is
+sparse volumes of 100 GB, 1 GiB prefilled, and verify at 55 MB/s. [Simulated guests](../../cmd/twindisk-guest/README.md) describes the profiles. QEMU quorum is
 Debian's `qemu-storage-daemon`, with eight daemons for each node and a Unix socket as its link. It has no checksums, encryption, verify or failover.
 
 Figures are medians of three alternated runs, with ranges. A run is 1 s of warm-up and 3 s of measurement, on a fresh system. The baseline is commit
@@ -162,7 +162,7 @@ On disk it is fio writing two independent copies of a similar load, without read
 | T12 | Reads in `peak`, NBD, tmpfs | QEMU quorum's | 2,462 (2,234–2,851) | 264 (254–4,555) | 1,138 (400–8,569) | – | **met**: 0.23x, and 0.64x in the best runs |
 | | 1 MiB reads, fio, GB/s | QEMU quorum's | – | 13.2 (13.0–13.4) | 6.4 (6.1–6.4) | – | **met**†, on 14 cores against 8.5 |
 
-[Separate machines](../../docs/internals/separate-machines.md) has the latency over a real network.
+[Separate machines](../../bench/fleet/README.md) has the latency over a real network.
 
 ### Against release 0.2.0
 

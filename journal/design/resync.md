@@ -178,7 +178,7 @@ Beside any guest, a rebuild or an image check fell to a few percent of the disk'
 - `resync set --min-rate` replaces that share. Its chunks bypass the window and continue during the pauses, so the window answers only to what further chunks cost.
 - A rebuild first skips the holes that both nodes have. The estimate then counts only data, and uses the rate of the last 10 to 20 s.
 
-`TestRebuildKeepsMinRateAndEstimatesItsEnd` and the pacer's models show the rates. **No target has been shown on real processes.**
+`TestRebuildKeepsMinRateAndEstimatesItsEnd` and the pacer's models show the rates.
 
 ## Measurements
 
@@ -192,6 +192,75 @@ Each is one run, on a machine with far more runnable threads than CPUs.
 
 On loop devices, the preparation of the images took too long for a run. It wrote scattered blocks into holes at 20 MB/s, which seemed slower than 0.4.0 and was not examined.
 
+## On a quiet machine
+
+These are single runs on 32 idle vCPUs and loop devices, unless they say otherwise. *Full* volumes have 64 MiB each, and *sparse* ones 100 GB with scattered extents of 256 KiB.
+
+| Measure | Result | The same pair's mirrored writes of 128 KiB |
+|---|---|---|
+| Idle rebuild, full | 1,463; 1,481 MB/s | 1,524 MB/s into holes; 2,920 as overwrites |
+| Idle rebuild, sparse, before the next fix | 247 MB/s | 540 MB/s into holes |
+| Idle resync, sparse | 1,221 MB/s | 2,920 MB/s |
+| Rebuild beside `peak` at 10,000/s, full | 148; 159 MB/s, at 1.8 and 2.1 times a sole node's p99 | |
+| The same with `--min-rate 500M` | 548 MB/s, at 7.0 times | |
+| The same without it, sparse, before the next fix | 110 MB/s, at 3.3 times | |
+| Idle resync of scattered 4 KiB blocks, on 10 CPUs of a busy machine | 168 MB/s; 0.4.0 had 144 | |
+
+**So the targets of 30% and of twice the p99 conflict on this device,** which copies all data on one thread. The default keeps the p99, at a tenth of the limit.
+An idle rebuild reaches 97% of what the pair writes into holes, and half of its overwrites. An idle resync stays at 42%, since its target reads each byte first.
+
+A first wrong figure came from the loop device itself: a first write to its memory is a page fault. `TOUCHED_DISK_BYTES` avoids that.
+
+### One allocating write for each commit
+
+Beside guests, the target had only about five threads in the kernel, most of them waiting for the journal's commit. ext4 keeps the inode's lock until `RWF_DSYNC` has finished.
+So each image took one allocating write for each commit, and its overwrites fell back to threads meanwhile. A thread now writes, and then calls `fdatasync`.
+
+| One run each | `RWF_DSYNC` | Two calls |
+|---|---|---|
+| First writes of `peak-4k` at 10,000/s: p50; p99 | 864 µs; 30 ms | 412 µs; 3.6 ms |
+| Rebuild beside `peak`: rate; p99; p99.9 | 133 MB/s; 6.3 ms; 20 ms | 148 MB/s; 5.2 ms; 10 ms |
+| Idle rebuild of 40 volumes | 1,388 MB/s | 1,463 MB/s |
+| The script of S38, which has one volume, on a busy machine | 10 to 134 MiB in 60 s | 1 GiB in 17 s |
+
+On 10 CPUs of a busy machine it changed nothing: with either, a rebuild left `peak` about 7,500 of its 10,000 writes/s. That was before the next fix, and was not repeated.
+
+Not built: a write to blocks that await the copy could skip the target, which would spare it the allocation. The pass over the holes takes no lock, and relies on each write reaching both nodes.
+
+### A floor that raised itself
+
+Three of nine resyncs had a p99 of 116 to 275 ms, and the others 5 to 16. A trace of the samples showed why. The floor is half the guests' queue during the latest pause, which the scans supposedly cannot raise.
+But a pause of 50 ms inherits their queue. So a depth of 8 became 172, and the floor rose from 4 chunks to 86, which kept that queue.
+
+| The depth that counts | Result |
+|---|---|
+| The least of five pauses; the second least; their median | Each fails `TestLatencyWithAnotherCauseDoesNotSlowScan`, whose depths vary below 4 |
+| **The latest, but at most 8 above the least of five** | A p99 of 32, 40 and 23 ms in the resync, against 165, 66 and 51 before |
+
+Those are alternated runs of `failure silence peak --rate 7000` on 10 CPUs of a busy machine. The earlier build also lacked 20 minutes of other changes. The pair was in sync about 0.5 s later.
+**The limit of 1.5 is still missed,** and 0.4.0 disturbs guests less, with a slower resync.
+
+### The target's read
+
+An idle resync stayed at 42%, because a loop device reads and writes on one thread. If the source's copy of a dirty block matches, table C copies it without a report whatever the target has. So that read can only show a copy to be needless.
+
+Skipping it always would copy what guests have rewritten since the connection, and what an interrupted resync has already copied. So each whole chunk that a comparison finds to differ lets 16 more skip the read, and an equal block ends that.
+Chunks with zeros are still compared, since the target may keep a hole. The price is that an unreadable sector under a missed write is not read back until verify.
+
+| One run each, on 32 vCPUs | Every chunk is read | Kept |
+|---|---|---|
+| Idle resync of 2 GiB | 1,286 MB/s | 1,715 MB/s |
+| Rebuild beside `peak`: rate; p99 | 161 MB/s; 4.3 ms | 157 MB/s; 3.8 ms |
+
+On commit 8dea909d the idle resync had 1,604 MB/s, or 68% of that machine's 2,371, and the idle rebuild 1,195, or 50%. The rebuild beside `peak` had 149 MB/s, at 2.07 times a sole node's p99.
+
+### Two guesses that did not help
+
+| Variant, one run each | Result |
+|---|---|
+| The floor causes the resync's p99. After a `crash`: unchanged; at most 2 chunks; at most 0.5 | 7.6; 5.4; 5.6 ms, in 1.3; 2.2; 2.2 s. A sole node had 1.2 ms, so no floor meets the limit. The rest may be the write path of a resync, which logs no payload, and the cold secondary |
+| Each volume that is being allocated makes its guest wait for commits, so a rebuild of two volumes at a time | 133 MB/s at 4.2 ms, against 157 at 3.8 |
+
 ## What remains
 
-The rows T13-idle-rebuild and T13-rebuild need a quiet machine, and so do the scripts of S06 and S17. A thick image is zeroed before its rebuild, and so is written twice. An image check has no estimate.
+A thick image is zeroed before its rebuild, and so is written twice. An image check has no estimate, and its rate was not measured.

@@ -60,6 +60,4 @@ Each is one run of 4 s on ten shared CPUs, at a host load of 110 to 300, so only
 | `T17-4k` | p99 of 7.4 ms local and 11.7 ms forwarded, or 1.58 times. p50 of 0.8 and 2.8 ms | 3 times; the aim is 1.5 |
 | `T12-disk-hang`, by `fsfreeze` | 1,231 ms | 6 s; the aim is 1.5 s |
 
-**Open.** After each of those events, forwarded `peak --rate 10000` on loop devices had a p99 of 0.45 to 1.4 s. Before the hang it was 18 ms.
-The CPUs were probably saturated, since forwarding encrypts the data once more and copies it on the primary, but no profile was taken. Run `T17-peak` on a quiet machine.
-T1 was not compared before and after this work.
+[Later runs](failure-figures-of-0.5.md) replace these. After each of those events, forwarded `peak` had a p99 of 0.45 to 1.4 s, [for lack of CPUs](forwarding.md#forwarded-peak).

@@ -7,7 +7,7 @@ drop packets under load: between two machines, the idle round trip was 0.9 to 4.
 Their 60 kB packets make TCP back off for seconds on a [saturated link](separate-machines.md). Processor speeds differ too. Expect lower latencies on a real network. Nodes had default settings, and 8 cores and 32 GiB unless stated.
 
 A *power loss* kills a machine's processes without closing their connections, and drops its unsynced buffered writes. It keeps
-completed direct writes and tears no block; the [one-machine campaign](../../docs/testing.md#the-campaign) simulates those two.
+completed direct writes and tears no block; the [one-machine campaign](../../test/README.md#the-campaign) simulates those two.
 
 ## Fault campaign
 

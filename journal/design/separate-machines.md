@@ -1,6 +1,6 @@
 # Tests on separate machines
 
-[docs/fleet.md](../../docs/internals/separate-machines.md) has the method, and [separate-machines-0.2.md](separate-machines-0.2.md) the tables of release 0.2. This file has the runs, and what they exposed.
+[docs/fleet.md](../../bench/fleet/README.md) has the method, and [separate-machines-0.2.md](separate-machines-0.2.md) the tables of release 0.2. This file has the runs, and what they exposed.
 
 ## Fault campaigns
 
@@ -57,12 +57,47 @@ Seeds 90505 and 90508 are short schedules of local faults, added before judging 
 
 ### Outages with the write log
 
-Commit 23e3047 ran on four pairs, with guest seeds 7100 to 7103. [docs/fleet.md](../../docs/internals/separate-machines.md#results) has the results. All 24 images that were dumped after a
+Commit 23e3047 ran on four pairs, with guest seeds 7100 to 7103. [docs/fleet.md](../../bench/fleet/README.md#results) has the results. All 24 images that were dumped after a
 power loss of the whole rack held every flushed write, with a tolerance of 500 ms. Eight unflushed writes were rolled back, each across such a power loss.
 The reports' causes and times were checked, but not each of their blocks against the dumps.
 
 After a failover, the two pairs with 40 volumes acknowledged nothing for 14 s, although the new primary served. That was the checker: its attempts to reach the secondary had left
 16,281 sockets in `TIME_WAIT`, and no client arrived at the node until they expired. With `tcp_tw_reuse` the stall was 3 to 4 s, and the power loss of the survivor and the witness was repeated under load.
+
+## Release 0.5: forwarding, role changes and the log
+
+**The question,** which one machine cannot answer: how do forwarding, a role change and the log of format 5 behave under faults across a real network?
+
+**The judge found no violation** in 2,557,837 acknowledged writes, 1,253,689 checked reads and 41,874 flushes, against both final images. `verify run` then found equal copies, no divergence had been reported, and the pair needed no operator.
+**But with 1% loss, 4 of 10 role changes excluded the healthy former primary** for 0.3 to 1.1 s: [S561](../bugs/S561-lost-syn-in-a-role-change.md).
+
+It was one run of 615 s on f5ced4fb, with default settings. Four AMD EPYC VMs had Linux 7.3 and ext4: the nodes and the checker with 6 cores each, and a witness of one member with 2.
+`drive` had seed 90800, four thick and four sparse volumes of 256 MiB, 3,000 writes/s, and a burst of 10,000 every 5 s.
+
+A secondary refuses new tools, so a temporary change made `drive` read export names from files and pass them to `Guest.UseURI`. After each recovery, a script ran `volume attach` for the even volumes on node a, and for the odd ones on node b.
+Both nodes acknowledged writes in the second before 24 of the 25 faults, and the secondary forwarded at least 570,000 of the writes. The checker's writers try both nodes all the time, so 393,427 requests failed, which it does not judge.
+
+| Fault | Count | Longest stall of a volume, s |
+|---|---|---|
+| Role change, in alternating directions | 19 | 0.06 to 0.22, and once 0.74 |
+| Role change with 1% loss each way and a round trip of 2 ms | 10 | 0.09 to 0.26 in four, and 1.1 to 1.2 in six |
+| Primary killed, paused or without power for 6 s | 3, 2 and 2 | 3.0 to 3.3 |
+| Primary cut from its peer and the witness; only what it sends | 2; 1 | 3.4 and 3.6; 3.3 |
+| Secondary killed, paused or without power for 5 to 6 s | 1, 2 and 1 | 3.1 to 3.2 |
+| Secondary killed for 0.3 s; paused for 2 s | 1; 1 | 2.0; 2.0 |
+| Link cut for 7 s; in one direction, once each | 2; 2 | 3.2; 3.1 to 3.2 |
+| Both nodes cut from the witness for 11 s | 1 | 0.3 |
+| Old primary; new primary killed 40 to 50 ms after the start of a role change's command | 1; 1 | 3.2; 3.2 |
+| Power loss of both nodes for 4 s | 1 | 6.1 |
+| Power loss of both nodes and the witness for 5 s | 1 | 18.5, of which 10 wait for the lease of the previous boot |
+
+- When the secondary or the link failed, some volumes stalled for only 0.1 s after a kill, and otherwise for 0.5 to 0.7 s. The longer stalls fit the volumes whose writers were on the secondary, but that was not traced for each.
+- The loss lasted 185 s. Five of the faults fell into it: a kill, a pause, a link cut, and the power losses of one primary and of all machines. The loss alone excluded no node.
+- The pair was in sync again at most 22 s after the start of each fault. One further role change was refused, rightly, during a resync.
+- The nodes' quarantines held 1.0 and 0.6 MiB at the end. Which faults put those bytes there was not examined.
+
+**Not covered:** vhost-user, QEMU and migration; disk faults and damaged blocks; a witness of three members; and a secondary that is cut from both its peer and the witness.
+No image of a crashed node was judged, and the hypervisor keeps completed direct writes, so the run says little about the log's syncs. It also does not show that no request fails in a role change, which `move-role` checks on one machine.
 
 ## A saturated link excluded healthy secondaries
 

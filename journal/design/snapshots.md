@@ -22,6 +22,27 @@ A flush keeps its order behind delayed writes, and later writes behind it, so th
 The price is that a large discard delays the volume's other writes while its data is copied. A discard of 1 GiB of data needed over 2 s on the test
 machine, and failed the snapshot; one of 128 MiB took 0.7 s. Ignoring discards is not possible, because they must read as zeros.
 
+## Discards
+
+One limit of 2 s covered both a slow scratch disk and the copies that a guest's own requests need, so `fstrim` failed backups.
+
+| Option | Verdict |
+|---|---|
+| Acknowledge the discard, and punch the hole later | Not built. It needs a replicated set of ranges that read as zeros, and the image would no longer be the volume |
+| Let later writes and flushes pass the discard | Not built. Promise 9 forbids it across a flush, and a journaling guest flushes every few seconds |
+| Preserve only what an increment will read | Not built. It does not help a full backup, and the export could not be read everywhere |
+| Admit a zeroing without asking the volume, so that the gate sees the whole queue | Not built. Its real admission could then wait for buffers that the writes behind it hold |
+| **Two limits** | Chosen. The scratch disk gets 2 s for 8 MiB, as before. A request gets 20 s, and a few large zeroings count only through the requests behind them |
+
+A large zeroing is admitted before its copies, and other changes stay unadmitted while it waits, so they hold no buffers. Its copies enlarge the default space, up to the file system's reserve.
+That made the index the limit, at about 20 bytes for each block in a map. It now has one element for each run of up to 32 blocks, and 4 bytes of checksum for each block.
+
+Two wrong guesses:
+
+- That the gate then sees a whole queue of discards. The volume admits only 32 requests after a flush, so in the model a queue took 96 s while none seemed to wait for 20 s. An explicit `--max-delay` therefore still adds up
+  the time with eight or more. The default does not, since XFS keeps the queue full for a whole `fstrim`. **A write behind a ring of 128 discards can so wait for about four times the default limit.**
+- That 20 s suffice for any discard. The script of K20 needs 52 s for 256 MiB on its slow disk, and delays nothing else.
+
 ## What the design missed at first
 
 - Freezing writes before the flush is admitted can deadlock, since frozen writes hold the volume's buffer quota. The freeze now follows the admission.

@@ -39,6 +39,33 @@ Runs that lost over 0.1 cores to other machines showed nothing but that loss, an
 **Still open.** A collection stalls the guests for its whole mark phase, each time in a callback that allocates, so probably in an assist. It comes once for about 100 MB of garbage.
 On private disks, eight episodes of 3 to 7 ms in 12 s matched no event of either node, and are not traced.
 
+## Ten minutes at 100,000 writes/s
+
+Commit 3e04df95, T16's `peak-4k`, one run on an otherwise idle 32-vCPU AMD EPYC VM, with `perf record` at 249 Hz and `GODEBUG=gctrace=1`. The rate held, and the copies matched.
+The write p50 was 359, the p99 2,394 and the p99.9 7,623, on 3.45 + 2.67 cores. The p99s of its twenty intervals were:
+
+5,537; 1,703; 1,409; 1,056; 741; 1,343; 888; 995; 679; 753; 1,392; 3,244; 3,047; 3,194; 2,916; 3,227; 1,187; 1,056; 790; 823.
+
+137,655 requests took over 5 ms, in 712 episodes. A flush counts from the arrival of its write.
+
+| Cause | Episodes | Requests | Longest, ms | Evidence |
+|---|---|---|---|---|
+| Garbage collections: 13 on the primary and 9 on the secondary, of 7 to 20 ms each | 26 | 34% | 46 | The times match. Nine of the ten longest episodes are these. In an earlier trace the workers were in write barriers, and waited up to 3 ms after each preemption |
+| The host withheld CPU time | 11 of the 16 longest others | | 32 | 10 to 210 ms of steal time around each, ten of them in the first half minute |
+| Unknown | The other 5 of those 16 | | 27 | No worker was blocked: the samples are spread over the ordinary work of four or five workers |
+
+In the intervals with a p99 of 3 ms, the p50 and the cores rose too, without steal time. So the same work was slower then, probably because other tenants shared the cores or their caches. The VM cannot observe that.
+The 670 shorter episodes were not examined. In a shorter run, one episode of 34 ms had turns of 6 ms in `clear_page_erms`, on memory that the process touched for the first time, and a checkpoint's turns of up to 9 ms on the secondary.
+
+A second run, of commit 58a56750 and without a profiler, held its rate too: 435, 1,792 and 5,272, on 3.56 + 2.75 cores. Its intervals had these p99s, and the host withheld 0.03 to 0.08 cores in the four around 3,000:
+
+1,294; 802; 1,097; 942; 888; 999; 1,310; 1,064; 950; 1,089; 1,130; 1,138; 1,376; 1,015; 1,605; 2,867; 3,686; 3,096; 3,063; 1,859.
+
+Of its 77,169 requests over 5 ms, half met one of 21 collections, and took up to 35 ms. The longest of the 494 other episodes took 37 ms, and the next 23. They were not traced.
+`peak` at 50,000 writes/s followed each run, for 60 and 40 s. Its p99 was 702 on 4.3 + 2.9 cores, and 1,402 on 5.1 + 3.1.
+
+**A collection still stalls the guests,** about twice a minute at this rate. The garbage is 2 to 3 MB/s on each node: `crypto/tls`, the heartbeat's report, aligned buffers and checkpoints. Go forces a cycle every two minutes, so removing all of it would only about halve their number.
+
 ## Rejected
 
 | Option | Why |

@@ -4,7 +4,7 @@ An acknowledged write is now durable in the image of every listed node, and a so
 
 ## The oracle and the harness
 
-The oracle was rewritten from the promises, and has about 950 lines instead of 1,750. [Testing](../../docs/testing.md#the-oracle) lists its rules.
+The oracle was rewritten from the promises, and has about 950 lines instead of 1,750. [Testing](../../test/README.md#the-oracle) lists its rules.
 
 | Change | Direction |
 |---|---|

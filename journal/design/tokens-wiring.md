@@ -45,7 +45,7 @@ The simulation had passed with each of these.
 - No save of a VM behind a proxy is checked. A hidden VM without the object is admitted if its first queue's index is 0.
 - A VM that arrives with `-incoming` from other storage needs `volume allow-restore` too.
 - No AppArmor or SELinux policy was tried, nor libvirt with a real node: the hook's test uses the real D-Bus server with a recording handler.
-- The recovery model does not have the entry. Only a table test covers `join-keeps-own-attachment`.
+- The attachment model has the entry, as the rule `JoinTakesLaterEntry`. In the product only a table test covers `join-keeps-own-attachment`.
 - A save whose vhost-user connection ended without a clean stop is not refused ([L261](../bugs/L261-save-after-unclean-queue-stop.md)).
 
 ## What has run

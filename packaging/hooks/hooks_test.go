@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/tools/guest/qemutest"
 	"twindisk/internal/tools/libvirt"
+	"twindisk/test/support/qemutest"
 )
 
 // nobodyID replaces root, for which libvirt has no private session daemon.

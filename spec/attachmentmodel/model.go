@@ -44,6 +44,12 @@ const (
 	RestartChecksPeer
 	// ResyncAttachments makes a resync copy tokens and save IDs.
 	ResyncAttachments
+	// JoinTakesLaterEntry gives two listed nodes the later attachment, if a crash has left its entry in one log only.
+	JoinTakesLaterEntry
+	// StopInCatalog stores `vms stop` in the catalog, and not only in the primary's memory.
+	StopInCatalog
+	// StoredRunningQueue keeps in the run directory that a queue has not stopped in order, which forbids a save.
+	StoredRunningQueue
 	ruleCount
 )
 
@@ -59,12 +65,14 @@ const (
 	twoInstances
 	needlessRestart
 	noRecovery
+	stoppedVMStarted
+	brokenQueueSaved
 )
 
 func (v violation) String() string {
 	return [...]string{
 		"", "replaced-vm-served", "write-undone", "stale-save-restored", "valid-save-refused", "two-instances",
-		"needless-restart", "no-recovery",
+		"needless-restart", "no-recovery", "stopped-vm-started", "broken-queue-saved",
 	}[v]
 }
 
@@ -163,9 +171,7 @@ func (g *generator) applyStep(description string, node uint8, isAutomatic bool, 
 	g.next = g.current
 	s := &g.next
 	change(s)
-	if s.areBothListed {
-		s.replicas[1-s.primary] = s.replicas[s.primary]
-	}
+	g.replicate(s)
 	areBothRunning := s.instances[0].isOnNetwork() && s.instances[1].isOnNetwork()
 	if s.violation == noViolation && areBothRunning && !g.HasLongDaemonOutage {
 		s.violation = twoInstances
@@ -178,6 +184,25 @@ func (g *generator) applyStep(description string, node uint8, isAutomatic bool, 
 		g.visitor.Step(*s, "%s %c;", description, 'a'+node)
 		if isAutomatic {
 			g.edges = append(g.edges, edge{g.currentHash, maphash.Comparable(g.seed, *s)})
+		}
+	}
+}
+
+// replicate gives a listed secondary the changes of a step. A split entry differs until the primary stores another.
+func (g *generator) replicate(s *state) {
+	own, peer := &s.replicas[s.primary], &s.replicas[1-s.primary]
+	if !s.areBothListed {
+		s.splitEntry = splitEntry{}
+		return
+	}
+	for volume := range g.VolumeCount {
+		before := g.current.replicas[s.primary][volume]
+		if before.content = own[volume].content; s.splitEntry.isOf(volume) && (!s.isConnected || before == own[volume]) {
+			peer[volume].content = own[volume].content
+			continue
+		}
+		if peer[volume] = own[volume]; s.splitEntry.isOf(volume) {
+			s.splitEntry = splitEntry{}
 		}
 	}
 }

@@ -42,6 +42,7 @@ func TestEachRuleIsNecessary(t *testing.T) {
 		SaveID: validSaveRefused, AtomicClaim: validSaveRefused, ResendOnReconnect: noRecovery,
 		FenceConnections: writeUndone, CheckBeforeResume: twoInstances, HooksFollowVMs: needlessRestart,
 		RestartFromTable: noRecovery, RestartChecksPeer: needlessRestart, ResyncAttachments: staleSaveRestored,
+		JoinTakesLaterEntry: needlessRestart, StopInCatalog: stoppedVMStarted, StoredRunningQueue: brokenQueueSaved,
 	}
 	for rule := NoRule + 1; rule < ruleCount; rule++ {
 		expected := expectedViolations[rule].String()

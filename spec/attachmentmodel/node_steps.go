@@ -89,6 +89,10 @@ func (g *generator) generateMembershipSteps() {
 	if !c.isDown[0] && !c.isDown[1] {
 		g.addAutomatic("the link connects to", secondary, func(s *state) {
 			s.isConnected, s.needsPeer = true, [2]bool{}
+			if split := s.splitEntry; split.exists && g.has(JoinTakesLaterEntry) {
+				s.replicas[1-split.node][split.volume], s.splitEntry = s.replicas[split.node][split.volume], splitEntry{}
+			}
+			s.isStopped[secondary] = s.isStopped[primary] && g.has(StopInCatalog)
 			if g.has(FenceConnections) {
 				s.dropDelayedRequest()
 			}
@@ -125,6 +129,7 @@ func (m *Model) readmitSecondary(s *state) {
 func (m *Model) forcePromotion(s *state) {
 	m.moveRole(s)
 	s.areBothListed = false
+	s.mustStayOff = s.mustStayOff && s.isStopped[s.primary]
 	s.cancelSaves()
 	for volume := range m.VolumeCount {
 		record := &s.getRecords()[volume]

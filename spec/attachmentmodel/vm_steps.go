@@ -12,9 +12,15 @@ func (g *generator) generateVMSteps(node uint8) {
 				g.executeCurrentRequest(s, node)
 			})
 			for volume := range g.VolumeCount {
-				g.addFault("the primary crashes during the "+name+" of the VM on", node, func(s *state) {
-					g.interruptRequest(s, node, volume)
-				})
+				splits := []splitEntry{{}}
+				if c.areBothListed && !c.splitEntry.exists {
+					splits = append(splits, splitEntry{true, 0, volume}, splitEntry{true, 1, volume})
+				}
+				for _, split := range splits {
+					g.addFault("the primary crashes during the "+name+" of the VM on", node, func(s *state) {
+						g.interruptRequest(s, node, volume, split)
+					})
+				}
 			}
 		case granted:
 			g.addAutomatic("the "+name+" succeeds on", node, func(s *state) { g.deliverReply(s, node) })
@@ -28,6 +34,12 @@ func (g *generator) generateVMSteps(node uint8) {
 	case absent:
 		if hasPath {
 			g.addCommand("the operator boots the VM on", node, func(s *state) { g.bootVM(s, node) })
+		}
+		if hasPath && node == c.primary && c.isStopped[node] {
+			g.addCommand("vms start runs on", node, func(s *state) {
+				s.isStopped[node], s.mustStayOff = false, false
+				s.isStopped[1-node] = s.isStopped[1-node] && !s.isConnected
+			})
 		}
 		if hasPath && c.saveFile.proof[0] != 0 {
 			g.addCommand("the operator restores the save on", node, func(s *state) {
@@ -63,8 +75,17 @@ func (g *generator) generateRunningVMSteps(node uint8) {
 	case !hasPath && !c.isDown[node]:
 		g.addAutomatic("on_quorum suspends the VM on", node, func(s *state) { s.instances[node].isSuspended = true })
 	}
-	if vm.isSuspended || vm.request.kind != noRequest {
+	if vm.isPaused {
+		g.generatePausedVMSteps(node)
+	}
+	if !vm.isOnNetwork() || vm.request.kind != noRequest {
 		return
+	}
+	if !c.isDown[node] {
+		g.addFault("the daemon crashes, and the VM is paused on", node, func(s *state) {
+			g.stopDaemon(s, node)
+			s.instances[node].isPaused, s.instances[node].hasRunningQueue = true, g.has(StoredRunningQueue)
+		})
 	}
 	for volume := range g.VolumeCount {
 		g.addAutomatic("the guest submits a read on", node, func(s *state) {
@@ -83,11 +104,35 @@ func (g *generator) generateRunningVMSteps(node uint8) {
 		s.instances[node].phase, s.instances[node].savesToFile = saving, true
 		s.submitRequest(node, saveRequest, 0)
 	})
+	if c.instances[1-node].phase == absent {
+		g.addCommand("vms stop ends the VM on", node, func(s *state) { g.stopVM(s, node) })
+	}
 	if c.isConnected && c.instances[1-node].phase == absent {
 		g.addCommand("the operator migrates the VM from", node, func(s *state) {
 			s.instances[node].phase, s.instances[1-node].phase = saving, standby
 			s.submitRequest(node, saveRequest, 0)
 		})
+	}
+}
+
+func (g *generator) generatePausedVMSteps(node uint8) {
+	c := &g.current
+	if !c.reachesPrimary(node) || !g.holdsVolumes(c, c.instances[node].token, c.instances[node].heldVolumes) {
+		return
+	}
+	g.addAutomatic("the paused VM continues on", node, func(s *state) {
+		s.instances[node].isPaused, s.instances[node].hasRunningQueue = false, false
+	})
+	if !c.instances[node].hasRunningQueue {
+		g.addCommand("the operator saves the paused VM on", node, func(s *state) { s.violation = brokenQueueSaved })
+	}
+}
+
+// stopVM stores the stop on each node that is connected to the primary, and then ends the VM on node.
+func (m *Model) stopVM(s *state, node uint8) {
+	s.isStopped[s.primary], s.mustStayOff, s.instances[node] = true, true, instance{}
+	if s.isConnected && m.has(StopInCatalog) {
+		s.isStopped[1-s.primary] = true
 	}
 }
 
@@ -97,7 +142,7 @@ func (g *generator) generateRestartSteps() {
 		return
 	}
 	primary, secondary := c.primary, 1-c.primary
-	mayStart := !c.isOff && c.instances[primary].phase == absent
+	mayStart := !c.isOff && !c.isStopped[primary] && c.instances[primary].phase == absent
 	g.addAutomatic("exited attachments are ended on", primary, g.endExitedAttachments)
 	if g.mayTimeOut(c, secondary) {
 		g.addAutomatic("takeover_timeout expires for", secondary, g.takeOverVMs)
@@ -127,6 +172,9 @@ func (g *generator) generateRestartSteps() {
 			g.takeOverVMs(s)
 		} else if vm := s.instances[secondary]; vm.phase == claiming && !vm.mayBeKilled {
 			s.violation = needlessRestart
+		}
+		if s.mustStayOff {
+			s.violation = stoppedVMStarted
 		}
 		g.bootVM(s, primary)
 	})

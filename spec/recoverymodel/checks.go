@@ -6,7 +6,7 @@ import "twindisk/internal/mirror/recovery"
 func (s *state) checkDecision(decision recovery.OpenDecision) string {
 	chosen, h := toContent(decision.Sum), &s.history
 	isFalseTear := decision.Action == recovery.AcceptTorn && chosen.isWholeVersion() && h.faultCount < 2
-	hasMediaFault := h.damageCount+h.readErrorCount > 0 || h.hasWriteOverMismatch
+	hasMediaFault := h.damageCount+h.readErrorCount > 0 || h.hasReplacedImage || h.hasWriteOverMismatch
 	hasIntactCopy := s.hasListedNode(func(n *node) bool {
 		actual, isReadable := n.read()
 		return isReadable && actual.isWholeVersion() && s.guest.permits(actual)

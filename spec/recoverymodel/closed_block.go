@@ -34,7 +34,7 @@ func (m *model) decideClosedBlock(s *state) recovery.ClosedDecision {
 		block.PeerRole = recovery.PeerListed
 	case s.resync == notResyncing:
 		block.PeerRole = recovery.PeerAbsent
-	case peer.isRolledBack:
+	case peer.isRolledBack || peer.isReplaced:
 		block.PeerRole = recovery.PeerNoSource
 	default:
 		block.PeerRole = recovery.PeerUnlisted

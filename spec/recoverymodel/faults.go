@@ -125,7 +125,7 @@ func (m *model) emitRestores(s *state) {
 	if s.backup.image == 0 {
 		for i, n := range s.nodes {
 			next := *s
-			next.backup = backup{n.metadata, n.image, uint8(i)}
+			next.backup = backup{metadata: n.metadata, image: n.image, nodeIndex: uint8(i)}
 			m.emit(next, "backup(%d)", i)
 		}
 		return
@@ -144,6 +144,41 @@ func (m *model) emitRestores(s *state) {
 	m.emit(next, "restore-metadata(%d)", i)
 	next.nodes[i].writeImage(s.backup.image)
 	m.emit(next, "restore-disk(%d)", i)
+}
+
+// emitStateRestores gives a stopped node the condition of any earlier moment, unless its log exposes that.
+func (m *model) emitStateRestores(s *state) {
+	if !m.HasStateRestore || s.history.hasRestored {
+		return
+	}
+	if s.backup.image == 0 {
+		for i, n := range s.nodes {
+			next := *s
+			next.backup = backup{metadata: metadata{isOutdated: n.isOutdated, isReplaced: n.isReplaced}, image: 1, nodeIndex: uint8(i)}
+			m.emit(next, "backup-state(%d)", i)
+		}
+		return
+	}
+	i, saved := int(s.backup.nodeIndex), s.backup
+	if s.isServing && s.isReplicating(&s.nodes[i]) {
+		return
+	}
+	next := s.withStorageFault(i)
+	n, peer := &next.nodes[i], &next.nodes[1-i]
+	next.backup, next.history.hasRestored = backup{}, true
+	hidesDefect := n.isOutdated && !saved.isOutdated || n.isReplaced && !saved.isReplaced
+	hidesReadmission := saved.isOutdated && !n.isOutdated
+	switch {
+	case hidesDefect && m.hasRule(LogExposesDefect), hidesReadmission && m.hasRule(LogExposesReadmission):
+		n.markRolledBack()
+	case hidesReadmission && !peer.isReplaced:
+		// The peer of an outdated replica is its source, even if the witness does not list it.
+		n.isOutdated, n.isListed, peer.isListed = true, false, true
+		next.primary, next.isVolumeDegraded = uint8(1-i), true
+	default:
+		n.isOutdated, n.isReplaced = saved.isOutdated, saved.isReplaced
+	}
+	m.emit(next, "restore-state(%d)", i)
 }
 
 // emitImageFailures degrades only this volume. The witness keeps listing both nodes, but only the other copy counts.
@@ -166,5 +201,24 @@ func (m *model) emitImageFailures(s *state) {
 			failed.isCurrent, next.history.hasImageFailed, next.isVolumeDegraded = true, true, true
 			m.emit(next, "fail-image(%d,%d)", i, failed.image)
 		}
+	}
+}
+
+// emitImageReplacements gives a stopped node a blank image. The node notices that when it starts.
+func (m *model) emitImageReplacements(s *state) {
+	for i := range s.nodes {
+		if !m.HasImageReplacement || s.history.hasReplacedImage || s.isServing && s.isReplicating(&s.nodes[i]) {
+			continue
+		}
+		next := s.withStorageFault(i)
+		n := &next.nodes[i]
+		n.writeImage(1)
+		if !m.hasRule(ReplacementKeepsRecord) {
+			n.closeUnprovenRecord()
+		}
+		n.isCurrent = false
+		n.isReplaced, n.isOutdated = true, n.isOutdated && m.hasRule(OutdatedOutlastsReplacement)
+		next.history.hasReplacedImage = true
+		m.emit(next, "replace-image(%d)", i)
 	}
 }

@@ -18,6 +18,14 @@ type Bounds struct {
 	HasRestore bool
 	// HasImageFailure fails one image once, which degrades only its volume.
 	HasImageFailure bool
+	// HasImageReplacement replaces the image of a stopped node once by a blank one, and leaves its metadata.
+	HasImageReplacement bool
+	// HasStateRestore restores only the state files of a stopped node once. Its log replays all but the condition.
+	HasStateRestore bool
+	// HasLaterWrite adds writes to another block, whose records may stand in for a flush.
+	HasLaterWrite bool
+	// HasMissedWrites lets an outdated replica miss writes during its resync, and lets a resync accept the block as a hole.
+	HasMissedWrites bool
 }
 
 // Rule is a part of the design that a search can omit. Each has a counterexample in the tests.
@@ -70,6 +78,19 @@ const (
 	OutdatedReplica
 	// OutdatedPosition has a replica store a new position of the current one before it is outdated, and at each flush.
 	OutdatedPosition
+	// OutdatedOutlastsReplacement keeps a replica outdated when its image is replaced, since its table lacks writes.
+	OutdatedOutlastsReplacement
+	// ReplacementKeepsRecord lets a listed node whose image is replaced take part in table B. Only its log may show
+	// a write that a restore of the peer has undone.
+	ReplacementKeepsRecord
+	// LogExposesDefect logs the state's generation after a defect, so a state from before that counts as rolled back.
+	LogExposesDefect
+	// LogExposesReadmission does the same once a replica is current again, since an outdated one makes its peer a source.
+	LogExposesReadmission
+	// LaterRecordFollowsClose lets a later record stand in for a flush only if its write began after the earlier ones had ended.
+	LaterRecordFollowsClose
+	// HoleNeedsBothReplicas accepts a hole without a lock only while no replica is outdated.
+	HoleNeedsBothReplicas
 	ruleCount
 )
 
@@ -124,12 +145,16 @@ func (m *model) expand(s *state) {
 	m.emitInterruptions(s)
 	m.emitMediaFaults(s)
 	m.emitImageFailures(s)
+	m.emitImageReplacements(s)
 	m.emitRestores(s)
+	m.emitStateRestores(s)
 	if !s.isServing {
 		m.emitStarts(s)
 		return
 	}
 	m.emitBackgroundSteps(s)
+	m.emitLaterWrite(s)
+	m.emitHoleSteps(s)
 	switch {
 	case s.operation == writing:
 		m.emitWriteSteps(s)
@@ -137,6 +162,10 @@ func (m *model) expand(s *state) {
 		m.emitSettlementSteps(s)
 	case s.hasUndecidedRecord():
 		m.emitDecision(s)
+	case s.getPeer().isListed && s.getPeer().isReplaced:
+		next := *s
+		m.excludePeer(&next, int(s.primary))
+		m.emit(next, "exclude-replaced")
 	case s.hasListedNode(func(n *node) bool { return !n.isCurrent }):
 		next := *s
 		next.nodes[0].isCurrent, next.nodes[1].isCurrent = true, true

@@ -13,6 +13,10 @@ import (
 var checksLargeBounds = flag.Bool("large", false, "also search the bounds that take minutes")
 
 var (
+	staleState   = Bounds{WriteCount: 1, FaultCount: 2, HasImageFailure: true, HasStateRestore: true}
+	laterRecord  = Bounds{WriteCount: 1, FaultCount: 1, DamageCount: 1, HasLaterWrite: true}
+	missedWrites = Bounds{WriteCount: 2, FaultCount: 1, HasImageFailure: true, HasMissedWrites: true}
+
 	quickBounds = []Bounds{
 		{WriteCount: 2, FaultCount: 2},
 		{WriteCount: 2, FaultCount: 1, DamageCount: 1},
@@ -22,6 +26,10 @@ var (
 		{WriteCount: 1, FaultCount: 2, HasRestore: true},
 		{WriteCount: 1, FaultCount: 2, HasImageFailure: true},
 		{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true},
+		{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageReplacement: true},
+		{WriteCount: 1, FaultCount: 2, HasImageReplacement: true},
+		{WriteCount: 1, FaultCount: 1, HasImageFailure: true, HasStateRestore: true},
+		laterRecord, missedWrites,
 	}
 	largeBounds = []Bounds{
 		{WriteCount: 3, FaultCount: 3},
@@ -40,6 +48,13 @@ var (
 		{WriteCount: 1, FaultCount: 2, HasRestore: true, HasLostSum: true},
 		{WriteCount: 1, FaultCount: 2, HasRestore: true, HasImageFailure: true},
 		{WriteCount: 1, FaultCount: 2, DamageCount: 1, HasImageFailure: true},
+		{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true, HasImageReplacement: true},
+		{WriteCount: 1, FaultCount: 2, HasRestore: true, HasImageReplacement: true},
+		{WriteCount: 2, FaultCount: 2, HasImageFailure: true, HasImageReplacement: true},
+		{WriteCount: 1, FaultCount: 2, HasImageFailure: true, HasImageReplacement: true, HasStateRestore: true},
+		{WriteCount: 2, FaultCount: 2, DamageCount: 1, HasLaterWrite: true},
+		{WriteCount: 1, FaultCount: 2, HasRestore: true, HasLaterWrite: true},
+		{WriteCount: 2, FaultCount: 2, HasImageFailure: true, HasMissedWrites: true},
 	}
 )
 
@@ -97,6 +112,19 @@ func TestEachRuleHasCounterexample(t *testing.T) {
 		"OutdatedPosition": {
 			OutdatedPosition, Bounds{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true}, WrongReadInClass2,
 		},
+		"OutdatedOutlastsReplacement": {
+			OutdatedOutlastsReplacement,
+			Bounds{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true, HasImageReplacement: true},
+			WrongReadInClass2,
+		},
+		"ReplacementKeepsRecord": {
+			ReplacementKeepsRecord,
+			Bounds{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageReplacement: true}, WrongReadInClass2,
+		},
+		"LogExposesDefect":        {LogExposesDefect, staleState, WrongReadInClass2},
+		"LogExposesReadmission":   {LogExposesReadmission, staleState, WrongReadInClass2},
+		"LaterRecordFollowsClose": {LaterRecordFollowsClose, laterRecord, WrongReadInClass2},
+		"HoleNeedsBothReplicas":   {HoleNeedsBothReplicas, missedWrites, WrongReadInClass2},
 		"OutdatedReplica": {
 			OutdatedReplica, Bounds{WriteCount: 1, FaultCount: 1, HasImageFailure: true}, WrongReadInClass2,
 		},

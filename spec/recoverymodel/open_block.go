@@ -11,7 +11,7 @@ func (m *model) describeOpenBlock(s *state, r record) recovery.OpenBlock {
 		}
 		actual, isReadable := n.read()
 		c := recovery.OpenCopy{
-			Content: actual.getSum(), IsUnreadable: !isReadable, IsBad: n.isBad,
+			Content: actual.getSum(), IsUnreadable: !isReadable, IsBad: n.isBad, IsReplaced: n.isReplaced,
 			Record: n.record.state, Expected: n.table.getSum(),
 		}
 		if !n.record.exists() {

@@ -30,9 +30,12 @@ func (m *model) emitResyncStart(s *state) {
 	if s.isVolumeDegraded {
 		target.isOutdated, target.isCurrent = true, true
 	}
+	if target.isReplaced {
+		target.closeUnprovenRecord()
+	}
 	m.replayLog(target)
 	next.closablePosition, next.resync = 0, compared
-	if target.isRolledBack || m.isDirty(&next) {
+	if target.isRolledBack || target.isReplaced || m.isDirty(&next) {
 		next.resync = needsComparison
 	}
 	if m.hasRule(ConnectionPosition) {
@@ -62,6 +65,26 @@ func (m *model) emitComparison(s *state) {
 	m.emit(next, "copy clean")
 }
 
+// emitHoleSteps lists the block as a hole if both nodes have the initial content. It accepts that later, without a lock.
+func (m *model) emitHoleSteps(s *state) {
+	isHole := func(n *node) bool { return n.hasContent(1) && n.image == 1 && n.table == 1 && !n.record.exists() }
+	next := *s
+	switch {
+	case !m.HasMissedWrites:
+	case !s.isListedAsHole:
+		if next.isListedAsHole = true; s.resync == needsComparison && s.operation == idle && isHole(&s.nodes[0]) && isHole(&s.nodes[1]) {
+			m.emit(next, "list-hole")
+		}
+	case !s.isVolumeDegraded || !m.hasRule(HoleNeedsBothReplicas):
+		if s.operation != idle { // The result is the same after the write.
+			return
+		}
+		next.advancePositions()
+		next.isListedAsHole, next.resync, next.nodes[0].isDirty, next.nodes[1].isDirty = false, compared, false, false
+		m.emit(next, "accept-hole")
+	}
+}
+
 // emitInterruptedCopies ends the resync after the target's image has changed, and before its log says so.
 func (m *model) emitInterruptedCopies(s *state, decision recovery.ClosedDecision) {
 	if decision.Action != recovery.ServeAndCopy || s.history.faultCount >= m.FaultCount {
@@ -83,6 +106,7 @@ func (m *model) emitReadmission(s *state) {
 	next := *s
 	target := next.getPeer()
 	target.isListed, target.isCurrent, target.isRolledBack, target.isOutdated = true, true, false, false
+	target.isReplaced = false
 	next.resync, next.isVolumeDegraded, next.hasOutdatedNodeTakenOver = notResyncing, false, false
 	m.emit(next, "readmit")
 }

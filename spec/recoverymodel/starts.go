@@ -33,6 +33,13 @@ func (n *node) markRolledBack() {
 	n.logPosition = max(n.logPosition, n.witnessPosition)
 }
 
+// closeUnprovenRecord ends the record beside a replaced image with N, so that no content passes as torn.
+func (n *node) closeUnprovenRecord() {
+	if n.record.exists() {
+		n.table, n.record, n.isPayloadOfRecord = n.record.sum, record{}, false
+	}
+}
+
 // excludePeer is the compare-and-swap that lists node i alone.
 func (m *model) excludePeer(s *state, i int) {
 	own, peer := &s.nodes[i], &s.nodes[1-i]
@@ -56,6 +63,10 @@ func (m *model) serveAlone(s *state, i int) {
 func (m *model) emitStarts(s *state) {
 	m.emitOutdatedTakeover(s)
 	for i := range s.nodes {
+		if s.nodes[i].isReplaced {
+			m.emitReplacedSource(s, i)
+			continue
+		}
 		if next := *s; s.decideStart(i, false) == recovery.DecideAlone {
 			m.serveAlone(&next, i)
 			m.emit(next, "serve-alone(%d)", i)
@@ -67,10 +78,31 @@ func (m *model) emitStarts(s *state) {
 			next.nodes[1-i].markRolledBack()
 			m.serveAlone(&next, i)
 			m.emit(next, "exclude-rolled-back(%d)", 1-i)
+		case action == recovery.Adopt && s.nodes[1-i].isReplaced:
+			next.primary = uint8(i)
+			if !m.hasRule(ReplacementKeepsRecord) {
+				m.serveAlone(&next, i)
+			} else {
+				m.connect(&next)
+			}
+			m.emit(next, "connect-replaced(%d)", 1-i)
 		case action == recovery.Adopt && i == int(s.primary):
 			m.connect(&next)
 			m.emit(next, "connect")
 		}
+	}
+}
+
+// emitReplacedSource lets the table of node i, whose image was replaced, decide if its peer is rolled back.
+func (m *model) emitReplacedSource(s *state, i int) {
+	own := &s.nodes[i]
+	hasValidSums := (own.isListed || s.isVolumeDegraded) && !own.isOutdated && s.decideStart(i, true) != recovery.RollBack
+	if next := *s; hasValidSums && s.decideStart(1-i, true) == recovery.RollBack {
+		next.nodes[1-i].markRolledBack()
+		next.nodes[i].closeUnprovenRecord()
+		next.nodes[i].isListed, next.nodes[i].isReplaced, next.isVolumeDegraded = true, false, false
+		m.serveAlone(&next, i)
+		m.emit(next, "serve-replaced(%d)", i)
 	}
 }
 
@@ -102,7 +134,8 @@ func (m *model) emitOutdatedTakeover(s *state) {
 		own.witnessPosition = own.logPosition
 	}
 	next.hasOutdatedNodeTakenOver = true
-	if next.decideStart(i, false) != recovery.RollBack && (!own.isOutdated || !m.hasRule(OutdatedReplica)) {
+	isCurrent := !own.isReplaced && (!own.isOutdated || !m.hasRule(OutdatedReplica))
+	if next.decideStart(i, false) != recovery.RollBack && isCurrent {
 		own.isListed, next.isVolumeDegraded = true, false
 		m.serveAlone(&next, i)
 	}

@@ -18,6 +18,10 @@ func (s *state) startWrite(value content) {
 	g := &s.guest
 	g.allowed, g.allowedSinceFlush, g.pinned = g.allowed|value, g.allowedSinceFlush|value, 0
 	g.isAcknowledged, g.isSealed = false, false
+	if s.laterWrite == coversFlush {
+		s.laterWrite = noLaterWrite
+	}
+	s.laterWrite = min(s.laterWrite, begunBefore)
 }
 
 // appendRecord ends the block's earlier record, whose checksum becomes E.
@@ -64,6 +68,9 @@ func (m *model) emitWriteSteps(s *state) {
 			m.emit(next, "record(%d)", i)
 		case n.stage == writingImage:
 			m.emitData(s, i)
+			if m.HasMissedWrites && n.isOutdated {
+				m.emitMissedWrite(s, i)
+			}
 		case n.record.exists() && (isDone || !m.hasRule(CloseAfterBoth)):
 			m.emitClose(s, i, isMirrored)
 		}
@@ -105,7 +112,7 @@ func (m *model) emitClose(s *state, i int, isMirrored bool) {
 // emitFlush includes the publication that a sole node's flush waits for.
 func (m *model) emitFlush(s *state) {
 	needsClose := func(n *node) bool { return n.record.exists() && (!n.isPayloadOfRecord || s.isAlone()) }
-	if !s.guest.isAcknowledged || s.hasListedNode(needsClose) {
+	if !s.guest.isAcknowledged || s.hasListedNode(needsClose) && s.laterWrite != coversFlush {
 		return
 	}
 	next := *s
@@ -116,6 +123,42 @@ func (m *model) emitFlush(s *state) {
 		next.getPrimary().witnessPosition = s.getPrimary().logPosition
 	}
 	m.emit(next, "flush")
+}
+
+// emitLaterWrite begins or ends a write to another block. Each node appends its record after the close entries of the
+// writes that had ended when it began.
+func (m *model) emitLaterWrite(s *state) {
+	next := *s
+	switch {
+	case !m.HasLaterWrite || s.isAlone() || s.laterWrite == coversFlush:
+	case s.laterWrite == noLaterWrite:
+		if next.laterWrite = begunBefore; s.operation == idle {
+			next.laterWrite = begunAfter
+		}
+		m.emit(next, "begin-later-write")
+	default:
+		for i := range next.nodes {
+			if n := &next.nodes[i]; s.laterWrite == begunAfter && s.isClosable(n) {
+				m.closeRecord(n, s.isMirrored)
+			}
+		}
+		if next.laterWrite = noLaterWrite; s.laterWrite == begunAfter || !m.hasRule(LaterRecordFollowsClose) {
+			next.laterWrite = coversFlush
+		}
+		m.emit(next, "end-later-write")
+	}
+}
+
+// emitMissedWrite fails the write on the outdated replica n, which may leave any part of it in the image.
+func (m *model) emitMissedWrite(s *state, i int) {
+	for _, outcome := range s.listPowerLosses(s.nodes[i]) {
+		next := *s
+		n := &next.nodes[i]
+		n.image, n.record, n.isPayloadOfRecord, n.isDirty, n.stage = outcome.node.image, record{}, false, true, imageWritten
+		n.logPosition++
+		next.resync = needsComparison
+		m.emit(next, "miss(%d,%d)", i, n.image)
+	}
 }
 
 func (m *model) storeCurrentPosition(s *state) {

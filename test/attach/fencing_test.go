@@ -32,6 +32,8 @@ func (f fixture) failOverAndBack(isPlanned bool, pattern int) {
 		defer f.reconfigureSecondary(pairtest.DelayTakeover)
 		f.StopNodes(syscall.SIGKILL, nodeA)
 		f.AwaitDegraded(nodeB)
+		// Node a would keep its clients if it returned before the next check for silence.
+		f.WaitUntil("node b has ended the tokens of node a", func() bool { return !f.GetStatus(nodeB).Volumes[0].Attached })
 		f.StartNodes(nodeA)
 	}
 	require.Equal(f.t, nodeB, f.AwaitInSync())

@@ -96,7 +96,7 @@ func TestInvalidCreationsLeaveNothing(t *testing.T) {
 	} {
 		f.RequireRefusal(nodeA, message, append([]string{"volume", "snapshot", "create"}, strings.Fields(arguments)...)...)
 	}
-	f.RequireRefusal(nodeB, "node b is the secondary", "volume", "snapshot", "create", "vm01", "new")
+	f.RequireRefusal(nodeB, "node b is the secondary: run this command on node a", "volume", "snapshot", "create", "vm01", "new")
 	f.requireToolFails(`volume vm01 has no snapshot "new"`, "qemu-img", "info", f.formatURI("vm01@new"))
 	require.Len(t, f.GetStatus(nodeA).Snapshots, 4)
 	require.Len(t, f.listScratchFiles(), 4)

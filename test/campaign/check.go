@@ -170,7 +170,7 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 // their images, with the logs replayed, against the writes acknowledged before, during and after that call.
 func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
 	p.stopInSync(stop, nodes)
-	p.checkCompletedImages(nodes...)
+	p.checkCompletedImages(p.hasLostPower, nodes...)
 }
 
 func (p *pair) stopInSync(stop func(), nodes []*node) {
@@ -190,12 +190,12 @@ func (p *pair) stopInSync(stop func(), nodes []*node) {
 func (p *pair) completeAndCheckImages(survivor *node) {
 	time.Sleep(acknowledgementDelay)
 	p.load.retainVersions()
-	p.checkCompletedImages(survivor)
+	p.checkCompletedImages(false, survivor)
 }
 
 // checkCompletedImages is checkStoppedImages after the offline command. Half of the time it then undoes
 // the command's writes, so that the next start must replay them too.
-func (p *pair) checkCompletedImages(nodes ...*node) {
+func (p *pair) checkCompletedImages(isForced bool, nodes ...*node) {
 	var saved []*imageCopy
 	undoes := p.drawBool()
 	for _, server := range nodes {
@@ -211,6 +211,9 @@ func (p *pair) checkCompletedImages(nodes ...*node) {
 				saved = append(saved, copied)
 			}
 			command := exec.CommandContext(ctx, p.options.Executable, "volume", "complete", "--config", server.configPath)
+			if isForced {
+				command.Args = append(command.Args, "--force")
+			}
 			if output, err := command.CombinedOutput(); err != nil {
 				return fmt.Errorf("%w: %s", err, output)
 			}

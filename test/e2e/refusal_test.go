@@ -189,7 +189,9 @@ func TestConnectionFloodsLeaveGuestsRunning(t *testing.T) {
 
 	// The operator still reaches the node, and the node its peer, with new connections.
 	p.a.runCommand("volume", "create", "new", "--size", "1MiB")
-	p.WriteVolume(pairtest.A, "new", 0, pairtest.GenerateData(2, mib))
+	newGuest := p.a.openNBD("new")
+	newGuest.writeAndFlush(0, pairtest.GenerateData(2, mib))
+	newGuest.Close()
 	nbdGuest.writeAndFlush(0, pairtest.GenerateData(1, mib))
 	guests.WaitForSeconds(1)
 	for _, connection := range connections {

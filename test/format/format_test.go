@@ -2,7 +2,7 @@
 //
 // The archives in testdata are never regenerated. A release that changes the format adds one:
 //
-//	go test ./test/format -run Current -output "$PWD/test/format/testdata/format-5.tar.gz"
+//	go test ./test/format -run Current -output "$PWD/test/format/testdata/format-6.tar.gz"
 package format
 
 import (
@@ -142,7 +142,8 @@ func checkArchive(t *testing.T, archivePath string) {
 	for _, node := range pairtest.Nodes {
 		// The check of the image may report a block of vm01, all of which is accepted, by itself. That report must have ended too.
 		require.ElementsMatch(t, reports, slices.DeleteFunc(listReports(p, node), func(line string) bool {
-			return format == 1 && strings.HasPrefix(line, "vm01 ") && strings.HasSuffix(line, " no-good-copy <nil> true")
+			isAccepted := format == 1 && strings.HasPrefix(line, "vm01 ") && strings.HasSuffix(line, " no-good-copy <nil> true")
+			return isAccepted || line == "vm00 100+1 no-good-copy <nil> true" // Node a may find damagedBlock while it is alone.
 		}))
 	}
 

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/tools/guest/client"
 	"twindisk/test/pairtest"
@@ -78,9 +80,14 @@ func TestCommandsOnThePrimaryApplyToForwardedClients(t *testing.T) {
 	_, err := client.Open(f.getTarget(nodeB, client.VhostUser, "vm00"), client.Options{})
 	require.Error(t, err, "a second VM was admitted")
 
-	f.RunCommand(nodeB, 0, "volume", "set", "vm00", "--iops", "50")
+	f.RunCommand(nodeB, 0, "volume", "set", "vm00", "--iops", "50", "--burst", "100ms")
 	f.WaitUntil("the limit delays the client on its node", func() bool {
-		f.writeData(disk, 3)
+		// One request at a time stays below the limit on a slow disk. These exceed the burst, and arrive at once.
+		var reads errgroup.Group
+		for range 20 {
+			reads.Go(func() error { return disk.Read(t.Context(), 0, make([]byte, block.Size)) })
+		}
+		require.NoError(t, reads.Wait())
 		volumes, err := f.GetService(nodeA).GetStatistics(t.Context())
 		return err == nil && volumes[0].ThrottledTime > 0
 	})

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,6 +77,16 @@ func (f fixture) waitForWrites(guests ...*checkedGuest) {
 
 func (f fixture) signalNode(node block.NodeID, signal syscall.Signal) {
 	require.NoError(f.t, syscall.Kill(pairtest.ReadPID(f.t, f.GetPath(node, "node.pid")), signal))
+}
+
+// waitUntilStopped follows SIGSTOP, after which the threads run until one of them has handled it.
+func (f fixture) waitUntilStopped(node block.NodeID) {
+	pattern := fmt.Sprintf("/proc/%d/task/*/stat", pairtest.ReadPID(f.t, f.GetPath(node, "node.pid")))
+	isRunning := func(path string) bool { return !strings.Contains(pairtest.ReadText(path), ") T ") }
+	f.WaitUntil("all threads of the node have stopped", func() bool {
+		paths, err := filepath.Glob(pattern)
+		return err == nil && len(paths) > 0 && !slices.ContainsFunc(paths, isRunning)
+	})
 }
 
 func (f fixture) countLogLines(node block.NodeID, text string) int {
@@ -159,6 +171,7 @@ func TestReplacedClientNeverWritesAgain(t *testing.T) {
 				f.moveRole(nodeB)
 			}
 			f.signalNode(nodeA, syscall.SIGSTOP)
+			f.waitUntilStopped(nodeA)
 			done := make(chan error, 1)
 			go func() { done <- stale.Write(t.Context(), 512, make([]byte, 4096)) }()
 			var successor *client.Disk

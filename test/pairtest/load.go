@@ -81,8 +81,18 @@ func (l *Load) stop(signal os.Signal) (result guest.Result) {
 // StartLoad starts guests on node a that follow failovers. stop ends them without a
 // read-back, and requires that no request failed and no read was wrong.
 func (p *Pair) StartLoad(volumeCount int, flags ...string) (stop func() guest.Result) {
+	countWrittenBytes := func() (sum uint64) {
+		volumes, err := p.GetService(A).GetStatistics(p.t.Context())
+		require.NoError(p.t, err)
+		for _, volume := range volumes {
+			sum += volume.Operations[block.OpWrite].Bytes
+		}
+		return sum
+	}
+	initialBytes := countWrittenBytes()
 	l := p.StartGuests(A, volumeCount, append([]string{"--failover-dir", p.GetPath(B, ""), "--reconnect", "--quiet"}, flags...)...)
-	p.WaitUntil("the guests are attached", func() bool { return p.GetStatus(A).Volumes[volumeCount-1].Attached })
+	// A volume is attached before its handshake ends, and no guest repeats its first one. The first write follows all of them.
+	p.WaitUntil("the guests write", func() bool { return countWrittenBytes() > initialBytes })
 	return func() guest.Result {
 		result, primary := l.stop(os.Interrupt), p.AwaitInSync()
 		// The guests leave writes in flight, during which the images differ.

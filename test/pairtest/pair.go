@@ -232,7 +232,7 @@ func (p *Pair) ListReports(node block.NodeID) []divergence.Report {
 
 // GetService returns a client of node's control socket.
 func (p *Pair) GetService(node block.NodeID) admin.Service {
-	return rpc.NewClient(p.GetPath(node, "control.sock"))
+	return rpc.NewClient(p.GetPath(node, "control.sock")).Service
 }
 
 // GetStatus returns node's status, which is empty if it does not answer.

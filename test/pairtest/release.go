@@ -17,7 +17,7 @@ import (
 var releaseCommits = map[int]string{1: "2fc8806", 2: "cb9df79", 3: "009fd02", 4: "e2607a65"}
 
 // laterKeys matches the lines of a node.toml that some earlier release refuses.
-var laterKeys = regexp.MustCompile(`(?m)^(log_size|degraded_flush|polling|role_return_delay) .*\n`)
+var laterKeys = regexp.MustCompile(`(?m)^(vm_directory|log_size|degraded_flush|polling|role_return_delay|control_address) .*\n`)
 
 // BuildRelease returns the twindisk program of an earlier format. It builds that once, from the repository's history.
 func BuildRelease(t *testing.T, format int) string {

@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
-	"twindisk/internal/base/logtest"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/vhostuser"
 	"twindisk/test/granttest"
 	"twindisk/test/qemuvm"
+	"twindisk/test/support/blocktest"
+	"twindisk/test/support/logtest"
 )
 
 const diskSize = 64 << 20

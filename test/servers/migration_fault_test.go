@@ -8,12 +8,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 	"twindisk/test/servers"
 )
@@ -104,6 +106,18 @@ var migrationSteps = map[string]func(m *migration) (release func()){
 		return func() { m.runMonitorCommand("migrate_set_parameter max-bandwidth 1G") }
 	},
 	"stopped": holdBeforeSwitchover,
+	// Each source waits in the middle of its final pause, and holds the lock that its monitor needs.
+	"sending": func(m *migration) func() {
+		m.runMonitorCommand("migrate_set_parameter max-bandwidth 1M")
+		m.startUntilSwitchover(2000 * time.Second)
+		m.signalDestinations(syscall.SIGSTOP)
+		for _, name := range migratedNames {
+			const script = `cd /run/twindisk/vms && echo migrate_continue pre-switchover 1<>"$0.monitor.in"
+				until ss --tcp --no-header dst "$(<"$0.address")" | awk '$3 > 100000' | grep .; do sleep 0.05; done`
+			m.Servers[m.source].Run("bash", "-c", script, name)
+		}
+		return func() { m.signalDestinations(syscall.SIGCONT) }
+	},
 	"offered": func(m *migration) func() {
 		countOffers := func() int { return strings.Count(pairtest.ReadText(m.GetPath(m.source, "node.log")), "has offered") }
 		offerCount, release := countOffers(), holdBeforeSwitchover(m)
@@ -130,12 +144,15 @@ var migrationSteps = map[string]func(m *migration) (release func()){
 }
 
 func holdBeforeSwitchover(m *migration) (release func()) {
+	m.startUntilSwitchover(5 * time.Millisecond) // The rest of the memory must fit in the socket of a stopped destination.
+	return func() { m.runMonitorCommand("migrate_continue pre-switchover") }
+}
+
+func (m *migration) startUntilSwitchover(downtimeLimit time.Duration) {
 	m.runMonitorCommand("migrate_set_capability pause-before-switchover on")
-	// The rest of the memory must fit in the socket of a stopped destination.
-	m.runMonitorCommand("migrate_set_parameter downtime-limit 5")
+	m.runMonitorCommand(fmt.Sprint("migrate_set_parameter downtime-limit ", downtimeLimit.Milliseconds()))
 	m.start()
 	m.waitForStatus("pre-switchover")
-	return func() { m.runMonitorCommand("migrate_continue pre-switchover") }
 }
 
 // migrationFault begins a fault, and returns a function that ends it once the pair has reacted.
@@ -208,7 +225,7 @@ func TestOneVMRunsWithEveryWriteAfterAFaultInAMigration(t *testing.T) {
 	t.Parallel()
 	shortNames := []string{
 		"from-a/copying/power-off-of-source", "from-b/stopped/cut-link", "from-a/offered/kill-daemon-of-destination",
-		"from-a/offered/freeze-of-destination", "from-a/written/power-off-of-destination",
+		"from-a/offered/freeze-of-destination", "from-a/written/power-off-of-destination", "from-a/sending/freeze-of-destination",
 	}
 	for _, source := range pairtest.Nodes {
 		for stepName, hold := range migrationSteps {
@@ -309,5 +326,23 @@ func TestOnlyTheDestinationMayAttachAndOnlyDuringItsMigration(t *testing.T) {
 		m.AwaitInSync()
 	}
 	requireOthersRefused()
+	m.requireOneWriterOfEachVolume(false)
+}
+
+func TestVMsMigrateToANodeThatIsResyncing(t *testing.T) {
+	t.Parallel()
+	m := startMigrationFixture(t, nodeA)
+	m.RunCommand(nodeA, 0, "volume", "create", "missed", "--size", "32M", "--sparse")
+	signalDaemon(m, nodeB, syscall.SIGKILL)
+	m.AwaitDegraded(nodeA)
+	m.WriteVolume(nodeA, "missed", 0, pairtest.GenerateData(1, 32<<20))
+	// Beside the guests, this disk needs longer for the resync than the VMs for their migration.
+	require.NoError(t, powerloss.SetFault(m.LoadConfig(nodeB), powerloss.Fault{Kind: powerloss.SlowDisk, ImagesOnly: true}))
+	m.Servers[nodeB].StartNode()
+	m.WaitUntil("the resync runs", func() bool { return m.GetStatus(nodeA).Resync.Running })
+	m.RunCommand(nodeA, 0, "vms", "migrate", "--all")
+	m.waitForWrites(nodeB)
+	t.Logf("the resync after the migration: %+v", m.GetStatus(nodeA).Resync)
+	require.NoError(t, powerloss.SetFault(m.LoadConfig(nodeB), powerloss.Fault{}))
 	m.requireOneWriterOfEachVolume(false)
 }

@@ -74,6 +74,7 @@ func logAddedPauses(t *testing.T, p *servers.Pair) {
 		pattern := regexp.MustCompile(`time=(\S+) .*"a VM has (offered|loaded|claimed) its volumes".* vm=` + name + ` duration=(\S+)`)
 		var sums, spans []time.Duration
 		var startTime time.Time
+		steps := map[string][]time.Duration{}
 		for _, match := range pattern.FindAllStringSubmatch(strings.Join(lines, ""), -1) {
 			endTime, timeErr := time.Parse(time.RFC3339, match[1])
 			duration, err := time.ParseDuration(match[3])
@@ -81,11 +82,13 @@ func logAddedPauses(t *testing.T, p *servers.Pair) {
 			if match[2] == "offered" {
 				sums, spans, startTime = append(sums, 0), append(spans, 0), endTime.Add(-duration)
 			}
+			steps[match[2]] = append(steps[match[2]], duration)
 			sums[len(sums)-1] += duration
 			spans[len(spans)-1] = endTime.Sub(startTime)
 		}
 		require.Len(t, sums, *migrationCount)
 		t.Logf("%s, %d migrations: the nodes' steps take %s; offer to claim takes %s", name, len(sums), format(sums), format(spans))
+		t.Logf("offer: %s; load: %s; claim: %s", format(steps["offered"]), format(steps["loaded"]), format(steps["claimed"]))
 	}
 }
 
@@ -119,6 +122,7 @@ func TestServersAreRebootedInTurnAndEachVMKeepsItsState(t *testing.T) {
 		}
 		setPaused(nodeA, true)
 		p.Servers[nodeA].SendSignal(syscall.SIGTERM, p.GetPIDFileName("off"))
+		p.WaitForVM("off", admin.VMOff, nodeA)
 		for _, node := range pairtest.Nodes {
 			waitUntilHealthy(p)
 			startTime := time.Now()

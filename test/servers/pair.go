@@ -95,7 +95,11 @@ func (p *Pair) logVMs() {
 		paths, _ := filepath.Glob(filepath.Join(p.Directory, pattern))
 		for _, path := range paths {
 			text := pairtest.ReadText(path)
-			p.t.Logf("%s:\n%s", path, text[max(0, len(text)-1500):])
+			startIndex := len(text) - 1500
+			if traceIndex := strings.Index(text, "Call Trace:"); traceIndex >= 0 { // A guest's first oops has the cause.
+				startIndex = traceIndex - 3000
+			}
+			p.t.Logf("%s:\n%.8000s", path, text[max(0, startIndex):])
 		}
 	}
 }

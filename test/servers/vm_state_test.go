@@ -1,6 +1,8 @@
 package servers_test
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -134,4 +136,30 @@ func TestSavedDomainIsRestoredOnEitherNodeUnlessItsVolumeHasChanged(t *testing.T
 		require.Contains(t, pairtest.ReadText(p.GetPath(nodeA, "node.log")), "has changed since the VM was saved")
 		p.WaitForVM(vm.Name, admin.VMOff, nodeB)
 	}
+}
+
+// libvirt forgets why a domain has ended unless the hook has defined it, which it cannot do during a restore.
+func TestDomainIsStartingUntilItsRestoreHasEnded(t *testing.T) {
+	t.Parallel()
+	p := servers.Start(t, servers.Libvirt, 2)
+	p.StartVMs(nbdVM)
+	server, path, pipePath := p.Servers[nodeA], filepath.Join(p.Directory, "nbd.save"), filepath.Join(p.Directory, "nbd.pipe")
+	server.Run("virsh", "save", "nbd", path)
+	p.WaitForVM("nbd", admin.VMSaved, nodeA)
+
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+	restore, state := server.NewCommand(t.Context(), "virsh", "restore", pipePath), pairtest.ReadText(path)
+	require.NoError(t, restore.Start())
+	pipe, err := os.OpenFile(pipePath, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer pipe.Close()
+	_, err = pipe.WriteString(state[:len(state)/2]) // This returns once QEMU has opened its disk, and reads the rest.
+	require.NoError(t, err)
+	p.WaitForVM("nbd", admin.VMStarting, nodeA)
+
+	_, err = pipe.WriteString(state[len(state)/2:])
+	require.NoError(t, errors.Join(err, pipe.Close(), restore.Wait()))
+	p.WaitForVM("nbd", admin.VMRunning, nodeA)
+	server.Run("virsh", "save", "nbd", path)
+	p.WaitForVM("nbd", admin.VMSaved, nodeA)
 }

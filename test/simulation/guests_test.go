@@ -283,7 +283,8 @@ func (g *guests) checkAcknowledgement(a *attachment, w *write) {
 	g.observeOutdated()
 	for _, id := range bothNodes {
 		// The reply may have been in flight while the disk was replaced.
-		if g.isListed(id, a.Name) && !g.isExempt[id] && g.Hosts[id].Disk.ReplacedAt < w.startedAt {
+		isReplaced := g.Hosts[id].Disk.ReplacedAt >= w.startedAt || g.oracle != nil && g.oracle.nodes[id].filesLostAt > w.startedAt
+		if g.isListed(id, a.Name) && !g.isExempt[id] && !isReplaced {
 			g.requireOnDisk("an acknowledged write", id, a.Name, w.offset, w.length, func(other *write) bool { return other == w })
 		}
 	}

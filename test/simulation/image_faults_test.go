@@ -69,6 +69,9 @@ func (r *checkedRun) replaceImage(id block.NodeID, volume string, replace func(d
 	replace(r.Hosts[id].Disk, getImagePath(volume))
 	n := &r.oracle.nodes[id]
 	n.replacedImages = append(n.replacedImages, volume)
+	if !slices.Contains(r.Hosts[id].Disk.ListPaths(), getImagePath(volume)) {
+		n.removedImages = append(n.removedImages, volume)
+	}
 	if size := r.Hosts[id].Disk.GetSize(getImagePath(volume)); size < wideVolumeSize {
 		n.mayHaveShortImage, n.hasLostImage = true, true
 		for _, b := range r.oracle.blocks[volume] {

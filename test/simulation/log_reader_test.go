@@ -11,7 +11,7 @@ import (
 	"twindisk/test/simulation/world"
 )
 
-// This file reads the payloads in a node's log as docs/format.md describes them, without the product's code.
+// This file reads the payloads in a node's log as docs/internals/format.md describes them, without the product's code.
 
 const settlementKind, payloadKind, releaseKind = 3, 12, 13
 
@@ -30,6 +30,8 @@ type logReader struct {
 	disk *world.Disk
 	// secret and ringSize are from the header. end follows the latest batch, which has lastChecksum and lastRun.
 	secret, ringSize, end, lastChecksum, lastRun uint64
+	// interruptedEnd is the value of end before the latest readFromStart that has stopped short of it, at damage.
+	interruptedEnd uint64
 	// payloads holds each block's newest payload, until its release.
 	payloads map[blockKey]loggedBlock
 }
@@ -59,15 +61,22 @@ func (l *logReader) observeOperation(path string, op *store.Op) {
 		if offset < l.end && int64(offset%l.ringSize) == op.Offset-2*block.Size { //nolint:gosec // It fits.
 			l.readFromStart(header)
 		}
+		if offset == l.interruptedEnd && offset > l.end { // The running process does not know of the damage.
+			l.end, l.lastRun = offset, 0
+		}
 	}
 	for l.readBatch() {
 	}
 }
 
 func (l *logReader) readFromStart(header []byte) {
+	previousEnd := l.end
 	l.secret, l.ringSize = littleEndian.Uint64(header[24:]), littleEndian.Uint64(header[32:])
 	l.end, l.lastRun = littleEndian.Uint64(header[40:]), 0
 	for l.readBatch() {
+	}
+	if l.end < previousEnd {
+		l.interruptedEnd = previousEnd
 	}
 }
 

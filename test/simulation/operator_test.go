@@ -37,7 +37,8 @@ func (r *checkedRun) recoverPair() {
 	}
 	r.RunFor(time.Second)
 	for _, id := range bothNodes {
-		if containsPhrase(r.getStatus(id).Problems, "is offline") {
+		problems := r.getStatus(id).Problems
+		if containsPhrase(problems, "is offline") || r.oracle.mayNeedOperator && containsPhrase(problems, "or restart this node") {
 			r.stopAndWait(id) // The status asks for a restart.
 		}
 		r.restart(id) // An error of the disk may have ended its start.
@@ -71,8 +72,17 @@ func (r *checkedRun) recoverPair() {
 func (r *checkedRun) acceptRefusedImages(id block.NodeID) {
 	// The other problems may quote the peer's refusal.
 	problems := slices.DeleteFunc(r.getStatus(id).Problems, func(problem string) bool { return !strings.HasPrefix(problem, "volume ") })
-	disk, hasAccepted := r.Hosts[id].Disk, false
-	for _, match := range acceptanceAdvice.FindAllStringSubmatch(fmt.Sprint(problems, r.nodes[id].startErr), -1) {
+	if r.followAcceptanceAdvice(id, fmt.Sprint(problems, r.nodes[id].startErr)) {
+		r.restart(id)
+		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
+		r.acceptRefusedImages(id) // A start names only one image.
+	}
+}
+
+// followAcceptanceAdvice accepts each image of id that text names, and reports whether there was a new one.
+func (r *checkedRun) followAcceptanceAdvice(id block.NodeID, text string) (hasAccepted bool) {
+	disk := r.Hosts[id].Disk
+	for _, match := range acceptanceAdvice.FindAllStringSubmatch(text, -1) {
 		info, err := disk.Stat(match[1])
 		marker := catalog.GetAcceptancePath(strings.TrimSuffix(metadataDirectory, "/"), info)
 		if err == nil && !slices.Contains(disk.ListPaths(), marker) {
@@ -82,11 +92,7 @@ func (r *checkedRun) acceptRefusedImages(id block.NodeID) {
 			hasAccepted = true
 		}
 	}
-	if hasAccepted {
-		r.restart(id)
-		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
-		r.acceptRefusedImages(id) // A start names only one image.
-	}
+	return hasAccepted
 }
 
 // acceptImage runs `volume accept-image`.
@@ -161,6 +167,7 @@ func (r *checkedRun) acceptOfflineVolumes() (hasAccepted bool) {
 			r.Tracef("operator: accepts the outdated replica of %s on %s", name, id)
 			r.oracle.noteAcceptedReplica(id, name)
 			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: name}, Source: id, AcceptsLoss: true})
+			r.oracle.noteEndOfAcceptance(id, name)
 			hasAccepted = true
 		}
 	}
@@ -205,7 +212,16 @@ func (r *checkedRun) preparePromotion(id block.NodeID) {
 }
 
 func (r *checkedRun) runPromotion(id block.NodeID) {
-	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
+	err := r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) })
+	if r.followAcceptanceAdvice(id, fmt.Sprint(err)) { // Until then, the node has waited for its peer's catalog.
+		r.stopAndWait(id)
+		r.restart(id)
+		if !r.RunUntil(operatorDelay, func() bool { return r.getStatus(id).Serving }) {
+			r.runPromotion(id)
+		}
+		return
+	}
+	requireNoError(err)
 }
 
 // rejoinDivergedNode starts id, and runs `rejoin --discard-local-writes` if its status asks for that.

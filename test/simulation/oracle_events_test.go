@@ -65,6 +65,11 @@ func (o *oracle) updateStaleCopies(isSwap bool) {
 			state, source := &b.copies[id], &b.copies[id.Peer()]
 			wasStale := state.isStale
 			state.isStale = !o.g.isListed(id, b.volume) && (wasStale || len(b.open) > 0)
+			hasPayload := o.g.getPayload(id.Peer(), b.volume, b.index) != nil
+			state.mayBeDirty = !o.g.isListed(id, b.volume) && (state.mayBeDirty || hasPayload && o.g.excludedAt == o.g.Now())
+			if wasStale && !state.isStale && !isSwap && (o.hasLostMetadataOf(id, b.volume) || o.isTruncated(id, b.volume)) {
+				state.hasMissedWrite = true // The loss has replaced the condition outdated.
+			}
 			if isSwap {
 				o.followOpenWrites(id, b, wasStale)
 			}
@@ -186,9 +191,7 @@ func (b *blockState) requireStableRead(content []byte, startedAt time.Duration) 
 func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 	o.g.logs[id].observeOperation(path, op)
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
-	if op.Kind == store.Write && strings.HasSuffix(path, ".checkpoint") || volume != "" && len(o.g.outdatedVolumes[id]) > 0 {
-		o.g.observeOutdated()
-	}
+	// This must precede observeOutdated, which may update each copy's content without recording damage.
 	for _, b := range node.misdirectedTo {
 		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
 			mayBeInRepair := b.copies[id].isDamaged() // The node may have read the copy already.
@@ -197,6 +200,9 @@ func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 		}
 	}
 	node.misdirectedTo = nil
+	if op.Kind == store.Write && strings.HasSuffix(path, ".checkpoint") || volume != "" && len(o.g.outdatedVolumes[id]) > 0 {
+		o.g.observeOutdated()
+	}
 	o.observeHosts()
 	if op.Err != nil {
 		o.noteError(id, path, op)
@@ -289,6 +295,7 @@ func (o *oracle) observeCopy(id block.NodeID, b *blockState) {
 
 // isExplainedByWrite reports whether id may be applying a write to b: an open, a logged or a missed one.
 func (o *oracle) isExplainedByWrite(id block.NodeID, b *blockState) bool {
+	state := &b.copies[id]
 	isLogged := o.g.getPayload(nodeA, b.volume, b.index) != nil || o.g.getPayload(nodeB, b.volume, b.index) != nil
-	return o.isOpen(b) || b.copies[id].isStale || isLogged
+	return o.isOpen(b) || state.isStale || state.mayBeDirty || state.hasMissedWrite || isLogged
 }

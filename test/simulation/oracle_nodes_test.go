@@ -28,19 +28,24 @@ type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
 	impededAt, powerLostAt              time.Duration
 	metadataReadFailedAt, writeFailedAt time.Duration
+	// logFailedAt is writeFailedAt for the log alone.
+	logFailedAt time.Duration
 	// runningAt is the latest time at which it was seen neither paused nor with a hung disk.
 	runningAt time.Duration
 	// hasLostStore means that its data directory was emptied or restored since the pair was last in sync.
 	hasLostStore bool
 	// rolledBackTo is the time of the backup from which it has metadata since then, or 0.
 	rolledBackTo time.Duration
+	// discardedPeriods holds the start and the end of each period that a loss of its store has undone.
+	discardedPeriods [][2]time.Duration
 	// damagedFiles holds the metadata files that may be damaged. A value is true if the node need not have read the damage.
 	damagedFiles map[string]bool
 	// lostFiles holds those of them whose content no other file has.
-	lostFiles []string
-	// replacedImages lists the volumes whose images were restored, zeroed or removed.
-	replacedImages []string
-	failedReads    []volumeRange
+	lostFiles   []string
+	filesLostAt time.Duration
+	// replacedImages lists the volumes whose images were restored, zeroed or removed, and removedImages the last kind.
+	replacedImages, removedImages []string
+	failedReads                   []volumeRange
 	// hasLostImage means that it has lost the end of an image since the pair was last in sync.
 	hasLostImage                    bool
 	hadDiskError, mayHaveShortImage bool
@@ -81,8 +86,8 @@ func (o *oracle) noteError(id block.NodeID, path string, op *store.Op) {
 	switch isMetadata := strings.HasPrefix(path, metadataDirectory); {
 	case op.Kind == store.Read && isMetadata:
 		n.metadataReadFailedAt = o.g.Now()
-		for _, b := range o.allBlocks { // Without its log, the node's image may lack a write.
-			if path == logPath && o.g.getPayload(id, b.volume, b.index) != nil {
+		for _, b := range o.allBlocks { // Without its log, the node's image may lack a write, or a part of one.
+			if path == logPath && (o.g.getPayload(id, b.volume, b.index) != nil || b.copies[id].isTorn) {
 				b.allowCause(divergence.ChecksumMismatch, id)
 			}
 		}
@@ -93,6 +98,8 @@ func (o *oracle) noteError(id block.NodeID, path string, op *store.Op) {
 		for _, b := range o.listBlocks(volume, op.Offset, length) {
 			b.copies[id].readFailedAt = o.g.Now()
 		}
+	case strings.HasPrefix(path, logPath):
+		n.writeFailedAt, n.logFailedAt = o.g.Now(), o.g.Now()
 	default:
 		n.writeFailedAt = o.g.Now()
 	}
@@ -137,17 +144,26 @@ func (o *oracle) notePowerLoss(id block.NodeID) {
 
 // noteInSync follows a status of in-sync from both nodes, which have then repaired the damage that they have read.
 func (o *oracle) noteInSync() {
-	if o.g.isChecked() {
+	isChecked := o.g.isChecked()
+	if isChecked {
 		o.requireCheckedImages()
 	}
 	for index := range o.nodes {
 		n := &o.nodes[index]
+		for _, b := range o.allBlocks {
+			state := &b.copies[index]
+			hasLoss := state.mayLackChecksum || o.hasLostMetadataOf(block.NodeID(index), b.volume)
+			state.mayLackChecksum = hasLoss && b.lostAt != 0 && !isChecked
+		}
 		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
 		n.lostFiles = slices.DeleteFunc(n.lostFiles, func(path string) bool { return !n.damagedFiles[path] })
-		if n.hasLostStore && !o.g.isChecked() {
+		if n.hasLostStore && !isChecked {
 			o.noteUnrecordedWrites(block.NodeID(index))
 		}
 		n.hasLostStore, n.hasLostImage = false, false
+		for _, b := range o.allBlocks {
+			b.copies[index].hasMissedWrite = false
+		}
 		if len(n.lostFiles) == 0 {
 			n.rolledBackTo = 0
 		}
@@ -215,7 +231,10 @@ func (o *oracle) wouldLoseFile(id block.NodeID, paths ...string) bool {
 // noteMetadataDamage follows damage to paths on node id. backupTime is that of their content, or 0.
 func (o *oracle) noteMetadataDamage(id block.NodeID, backupTime time.Duration, paths ...string) {
 	n := &o.nodes[id]
-	if o.wouldLoseFile(id, paths...) {
+	// A file from such a period may have a higher generation than its twin, which exposes the node as rolled back.
+	isDiscarded := func(period [2]time.Duration) bool { return period[0] < backupTime && backupTime <= period[1] }
+	if o.wouldLoseFile(id, paths...) || slices.ContainsFunc(n.discardedPeriods, isDiscarded) {
+		n.filesLostAt = o.g.Now()
 		n.lostFiles, n.rolledBackTo = append(n.lostFiles, paths...), cmp.Or(n.rolledBackTo, backupTime)
 		for _, b := range o.allBlocks {
 			o.forgetRecords(id, b, strings.HasPrefix(paths[0], logPath)) // The log may have lost its last close entries.
@@ -234,7 +253,8 @@ func (o *oracle) noteMetadataDamage(id block.NodeID, backupTime time.Duration, p
 // noteStoreLoss records that all metadata of id is that of saved, or gone if that is the zero value.
 func (o *oracle) noteStoreLoss(id block.NodeID, saved backup) {
 	n := &o.nodes[id]
-	n.hasLostStore, n.rolledBackTo = true, saved.time
+	n.hasLostStore, n.rolledBackTo, n.filesLostAt = true, saved.time, o.g.Now()
+	n.discardedPeriods = append(n.discardedPeriods, [2]time.Duration{saved.time, o.g.Now()})
 	for _, b := range o.allBlocks {
 		o.forgetRecords(id, b, slices.Contains(saved.openBlocks, b))
 	}
@@ -291,6 +311,14 @@ func (o *oracle) giveUpWritesAfter(backupTime time.Duration) {
 	}
 }
 
+// allowAgain lets b hold its part of each of writes from now on, beside its present content.
+func (o *oracle) allowAgain(b *blockState, writes []*write) {
+	for _, w := range writes {
+		offset, end := max(w.offset, b.index*block.Size), min(w.offset+w.length, (b.index+1)*block.Size)
+		o.g.histories[b.volume].add(&write{stamp: w.stamp, offset: offset, length: end - offset, startedAt: o.g.Now(), endedAt: o.g.Now()})
+	}
+}
+
 // noteForcedPromotion is rule 10. It selects the history of id, whose peer is no source from now on.
 func (o *oracle) noteForcedPromotion(id block.NodeID) {
 	o.hasForcedPromotion = true
@@ -299,9 +327,13 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 	}
 	for _, b := range o.allBlocks {
 		state := &b.copies[id]
+		state.isStale = state.isStale || state.hasMissedWrite
 		switch {
 		case !o.hasStorageFault(id, b):
 			o.g.histories[b.volume].addContent(b.index, o.getReplayedCopy(id, b), o.g.Now()).isSaved = true
+			if o.nodes[id].logFailedAt > 0 { // A batch whose write has failed may be durable.
+				o.allowAgain(b, slices.Concat(b.open, state.openAtExclusion))
+			}
 		case state.isStale || o.hasLostMetadataOf(id, b.volume):
 			for _, w := range b.writes {
 				w.isSaved = false
@@ -309,6 +341,10 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 		}
 		if state.isStale || o.hasLostMetadataOf(id, b.volume) || len(b.open) > 0 {
 			b.served, b.open = nil, slices.Clone(b.writes) // The oracle does not know which of them id has open.
+		}
+		if state.isStale && o.g.isOutdated(id, b.volume) { // A missed write may have changed the image, and not its table.
+			b.lostAt, b.mayBeBad = o.g.Now(), true
+			b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 		}
 		if state.isTorn || state.isStale { // A stale copy may have an open record that its peer has long replaced.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)

@@ -16,6 +16,9 @@ func (g *guests) observeOutdated() {
 	for _, id := range bothNodes {
 		if g.isRunning(id) && g.nodes[id].isStarted {
 			names := g.nodes[id].pair.ListOutdatedVolumes()
+			if g.nodes[id].isStopping && len(names) < len(g.outdatedVolumes[id]) {
+				continue // It has closed its volumes.
+			}
 			hasChanged, g.outdatedVolumes[id] = hasChanged || !slices.Equal(names, g.outdatedVolumes[id]), names
 		}
 	}
@@ -62,8 +65,22 @@ func (o *oracle) noteAcceptedReplica(id block.NodeID, volume string) {
 		if content := o.getCopy(id, b); content != nil {
 			o.g.histories[volume].addContent(b.index, content, o.g.Now()).isSaved = true
 		}
+		if o.hasStorageFault(id, b) { // Its checksum still selects the earlier version, which the peer may have.
+			o.allowAgain(b, slices.Concat([]*write{{offset: b.index * block.Size, length: block.Size}}, b.writes))
+		}
 		b.allowCause(divergence.Unverified, nodeA, nodeB)
+		if state := &b.copies[id]; state.isStale { // A missed write may have changed the image, and not its table.
+			b.allowCause(divergence.NoGoodCopy, id)
+			state.repairedAt = never
+		}
 		b.served, b.copies[id].isStale, b.copies[id.Peer()].isStale = nil, false, true
+	}
+}
+
+// noteEndOfAcceptance follows the command that noteAcceptedReplica has preceded.
+func (o *oracle) noteEndOfAcceptance(id block.NodeID, volume string) {
+	for _, b := range o.blocks[volume] {
+		b.copies[id].repairedAt = min(b.copies[id].repairedAt, o.g.Now())
 	}
 }
 

@@ -28,7 +28,8 @@ func (o *oracle) requireSafeOverwrite(id block.NodeID, b *blockState, content []
 	}
 	if !o.isValid(b, content) {
 		require(o.isGenuine(b, content), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
-		require(!o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content),
+		isLogged := o.isValid(b, o.g.getPayload(id, b.volume, b.index))
+		require(!o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) || isLogged,
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
 	require(!state.isDamaged() || o.isExplainedByWrite(id, b) || o.mayOverwriteDamage(b, state.damage),
@@ -118,7 +119,8 @@ func (o *oracle) explains(id block.NodeID, volume string, index int64, cause div
 	case divergence.AcceptedLoss:
 		return slices.ContainsFunc(o.acceptedLosses, contains)
 	case divergence.ReadError:
-		return n.metadataReadFailedAt > 0 || slices.ContainsFunc(n.failedReads, contains)
+		mayLackImage := n.hadDiskError && slices.Contains(n.removedImages, volume) // Each read fails until it can be created.
+		return mayLackImage || n.metadataReadFailedAt > 0 || slices.ContainsFunc(n.failedReads, contains)
 	default:
 		return slices.ContainsFunc(o.listBlocks(volume, offset, block.Size), func(b *blockState) bool { return b.copies[id].causes[cause] })
 	}
@@ -152,7 +154,8 @@ func (o *oracle) requireCompleteReports(reports []divergence.Report) {
 			"damaged content of block %d of %s was served without a report of unverified", b.index, b.volume)
 		for _, d := range b.damages {
 			state := &b.copies[d.node]
-			d.needsReport = d.needsReport || d == state.damage && !d.isExcused && !o.isValid(b, state.content)
+			isLogged := o.isValid(b, o.g.getPayload(d.node, b.volume, b.index))
+			d.needsReport = d.needsReport || d == state.damage && !d.isExcused && !o.isValid(b, state.content) && !isLogged
 			require(!d.needsReport || isReported(reports, b),
 				"the damage to block %d of %s on node %s at %v was not reported", b.index, b.volume, d.node, d.time)
 		}

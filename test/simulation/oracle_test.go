@@ -17,7 +17,7 @@ var (
 )
 
 // oracle derives the class of each block's faults from the guests' history, the content of the disks and the injected
-// faults. It reads no private state of the product. docs/testing.md lists its rules, which the comments here number.
+// faults. It reads no private state of the product. test/README.md lists its rules, which the comments here number.
 // The methods that guests and injector call accept a nil oracle, for which every block is in class 1.
 type oracle struct {
 	g *guests
@@ -67,6 +67,12 @@ type copyState struct {
 	damage *damage
 	// isStale means that the witness does not list the node, and that the block has had an open write since it did.
 	isStale bool
+	// mayBeDirty means that the witness does not list the node, and that its peer had a payload of the block when that began.
+	mayBeDirty bool
+	// hasMissedWrite is isStale for a replica that has lost its condition outdated, until the pair is in sync.
+	hasMissedWrite bool
+	// mayLackChecksum means that the node has lost metadata while the block was lost, and that no image check has followed.
+	mayLackChecksum bool
 	// isTorn means that a power loss has mixed two versions, and that the block still has an open write.
 	isTorn bool
 	// isReopened means that the node's metadata has returned to a state in which the block may have an open record.
@@ -206,6 +212,12 @@ func (o *oracle) update(b *blockState) {
 	defer o.traceState(b)
 	o.observeCopy(nodeA, b)
 	o.observeCopy(nodeB, b)
+	isProven := func(id block.NodeID) bool {
+		return o.isIntact(id, b) && (b.lostAt == 0 || !b.copies[id].mayLackChecksum)
+	}
+	if o.isOpen(b) && !o.hasListedCopy(b, isProven) {
+		defer o.allowTear(b)
+	}
 	isUnreadable := func(id block.NodeID) bool { return b.copies[id].content == nil || o.hasFailedRead(id, b, o.g.Now()) }
 	if o.hasListedCopy(b, func(id block.NodeID) bool { return o.isIntact(id, b) && !isUnreadable(id) }) {
 		return
@@ -224,9 +236,6 @@ func (o *oracle) update(b *blockState) {
 	hasDirtySet := o.hasListedCopy(b, func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) })
 	if b.mayBeBad && (isOpen || !hasDirtySet || !o.isIntact(nodeA, b) && !o.isIntact(nodeB, b)) {
 		b.lostAt = o.g.Now()
-	}
-	if isOpen && !o.hasListedCopy(b, func(id block.NodeID) bool { return o.isIntact(id, b) }) {
-		o.allowTear(b)
 	}
 }
 
@@ -259,6 +268,9 @@ func (o *oracle) mayFailRead(id block.NodeID, b *blockState, startedAt time.Dura
 		return o.isIntact(id, b) && !o.hasFailedRead(id, b, startedAt) && b.copies[id].repairedAt < startedAt && !mayLackClose
 	}
 	peer := id.Peer()
+	if o.g.isExcluded(peer) && len(b.open) > 0 && o.nodes[id].logFailedAt > max(0, startedAt-logRetryTime) {
+		return true // No node can take over from a sole node's failed log, even if the peer has the current replica.
+	}
 	isPeerReachable := o.g.isListed(peer, b.volume) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt)
 	return b.lostAt != 0 || !isUsable(id) && (!isPeerReachable || !isUsable(peer))
 }

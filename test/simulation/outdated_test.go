@@ -224,24 +224,31 @@ func TestRestoreBesideOutdatedReplicaIsExposed(t *testing.T) {
 
 // The image takes the resync's copies, but no write of a guest to a further block.
 func TestWriteMissedDuringReadmissionKeepsReplicaOutdated(t *testing.T) {
+	t.Run("first copy", func(t *testing.T) { missWriteDuringOperation(t, store.Write) })
+	t.Run("check of the image", func(t *testing.T) { missWriteDuringOperation(t, store.ListExtents) })
+}
+
+// missWriteDuringOperation submits the guest's write during the image's first operation of that kind, from the first copy on.
+func missWriteDuringOperation(t *testing.T, kind store.Kind) {
 	runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 		c.isIdle = true
 		c.failImage(faultyNode, imageFailures["full"])
-		disk, hasMissed := c.Hosts[faultyNode].Disk, false
+		disk, hasCopied, hasMissed := c.Hosts[faultyNode].Disk, false, false
 		disk.Faults = world.DiskFaults{}
 		disk.OnApply = func(path string, op *store.Op) {
-			if path == getImagePath(failedVolume) && op.Kind == store.Write && op.Offset == 0 {
+			if hasMissed && path == getImagePath(failedVolume) && op.Kind == store.Write && op.Offset == 0 {
 				op.Err = unix.EDQUOT
 			}
 		}
 		disk.RedirectWrite = func(path string, index int64) int64 {
-			if path == getImagePath(failedVolume) && index == 0 {
+			if hasMissed && path == getImagePath(failedVolume) && index == 0 {
 				return world.DroppedWrite
 			}
 			return index
 		}
 		disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
-			if path != getImagePath(failedVolume) || op.Kind != store.Write || hasMissed {
+			isImage := path == getImagePath(failedVolume)
+			if hasCopied = hasCopied || isImage && op.Kind == store.Write; !isImage || !hasCopied || op.Kind != kind || hasMissed {
 				return 0
 			}
 			hasMissed = true

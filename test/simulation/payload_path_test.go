@@ -65,6 +65,18 @@ func TestFlushNeedsDisksOnlyAfterUnloggedWrite(t *testing.T) {
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 32, 32))
 		require(measureFlush() >= delay/2, "a flush after a large write has not waited for the peer's close entry")
 		require(measureFlush() < time.Millisecond, "a second flush has waited")
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 32, 32))
+		c.logColdBlock(2)
+		require(measureFlush() < time.Millisecond, "a flush has waited, although a later record follows the close entry")
+
+		// The small write starts before the large one is closed, and ends after that.
+		c.Hosts[c.secondary].Disk.Faults.ExtraDelay = world.Delay{Min: delay, Max: delay}
+		c.RunFor(time.Second)
+		a, large := c.nodes[c.primary].attachments[coldVolume], &block.Request{Op: block.OpWrite, Offset: 32 * block.Size, Length: 32 * block.Size}
+		a.Executor.Post(func() { c.submit(a, large, func() {}) })
+		c.RunFor(delay + delay/2)
+		c.logColdBlock(3)
+		require(measureFlush() >= delay/2, "a flush has not waited for a close entry that follows the latest record")
 	})
 }
 
@@ -319,44 +331,5 @@ func TestPromotionKeepsPayloadOfVolumeWithoutState(t *testing.T) {
 		c.RunFor(time.Second)
 		c.forcePromotion(c.primary)
 		require(disk.ContainsBytes(quarantineDirectory, logged), "the payload is not in the quarantine")
-	})
-}
-
-func TestCompletionFromRestoredLogKeepsLaterWrite(t *testing.T) {
-	runPayloadScenario(t, func(c *scenario) {
-		logged := c.logColdBlock(0)
-		disk := c.Hosts[c.primary].Disk
-		c.crash(c.secondary)
-		backup := disk.TakeSnapshot()
-		c.awaitSoleServer(c.primary, 5*time.Second)
-		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-		later := disk.GetDurableBlock(coldPath, 0)
-		c.cutPower(c.primary)
-		c.restoreMetadataFiles(c.primary, backup)
-		c.nodes[c.primary] = c.newNode(c.Hosts[c.primary])
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { _, err := p.CompleteImages(t); return err }))
-		c.requireInImage(c.primary, 0, logged)
-		require(disk.ContainsBytes(quarantineDirectory, later), "the later write is not in the quarantine")
-	})
-}
-
-// Nothing exposes this restore, so the replay is right for a power loss at the time of the backup.
-func TestReplayAfterUnnoticedRestoreKeepsLaterWrite(t *testing.T) {
-	runPayloadScenario(t, func(c *scenario) {
-		c.logColdBlock(0)
-		disk := c.Hosts[c.primary].Disk
-		c.crash(c.secondary)
-		backup := disk.TakeSnapshot()
-		c.awaitSoleServer(c.primary, 5*time.Second)
-		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-		later := disk.GetDurableBlock(coldPath, 0)
-		c.cutPower(c.primary)
-		c.restoreMetadataFiles(c.primary, backup)
-		c.Witness.Wipe()
-		c.mayRepeatTerms = true
-		c.start(nodeA)
-		c.start(nodeB)
-		c.awaitInSync()
-		require(disk.ContainsBytes(quarantineDirectory, later), "the later write is not in the quarantine")
 	})
 }

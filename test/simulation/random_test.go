@@ -44,6 +44,11 @@ func TestRandomWitnessLosses(t *testing.T) {
 }
 
 func runRandomFaults(s *simulation) {
+	r, steps := drawRandomRun(s)
+	r.runSteps(steps)
+}
+
+func drawRandomRun(s *simulation) (*checkedRun, []fault) {
 	requiresPeer := s.DrawBool(0.1)
 	logSize := drawElement(s, []int64{smallLogSize, smallLogSize, 0})
 	s.hasSmallVolumes = s.DrawBool(0.1)
@@ -75,7 +80,7 @@ func runRandomFaults(s *simulation) {
 	for range max(s.Random.IntN(maxStorageFaultCount+1), *minStorageFaultCount) {
 		steps = slices.Insert(steps, min(first+s.Random.IntN(4), len(steps)), drawElement(s, storageFaults))
 	}
-	r.runSteps(steps)
+	return r, steps
 }
 
 func (r *checkedRun) drawSteps(faults []fault) []fault {

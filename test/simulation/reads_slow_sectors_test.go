@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/mirror/divergence"
@@ -328,7 +329,31 @@ func TestCleanStopDoesNotReadSlowSector(t *testing.T) {
 		c.stop(c.primary)
 		require(c.RunUntil(time.Second, func() bool { return !c.isRunning(c.primary) }), "the stop has taken over 1 s")
 		c.requireRestartWithoutFailover()
-		require(*readCount == 0, "the restart has read the slow sector")
+		require(*readCount > 0, "no probe has followed the start")
+	})
+}
+
+func TestSlowReadOfProbeEndsBeforeClientsAreSuspended(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		c, readCount := startWithSlowNewestWrite(s)
+		require(c.RunUntil(2*time.Minute, func() bool { return *readCount > 0 }), "no probe has read the block")
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.StopProbe(t) }))
+		c.stop(c.primary)
+		require(c.RunUntil(time.Second, func() bool { return !c.isRunning(c.primary) }), "the clients were suspended for over 1 s")
+		c.requireRestartWithoutFailover()
+	})
+}
+
+func TestStopServesGuestsDuringSlowReadOfProbe(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		c, readCount := startWithSlowNewestWrite(s)
+		require(c.RunUntil(2*time.Minute, func() bool { return *readCount > 0 }), "no probe has read the block")
+		c.stop(c.primary)
+		c.RunFor(5 * time.Second)
+		startedAt := c.Now()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		require(c.Now()-startedAt < 500*time.Millisecond, "a guest's write took %v", c.Now()-startedAt)
+		c.requireRestartWithoutFailover()
 	})
 }
 

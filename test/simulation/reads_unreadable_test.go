@@ -18,31 +18,37 @@ import (
 	"twindisk/test/simulation/world"
 )
 
-// The primary can read neither its image nor its checksums, and the secondary's metadata is older than the block's last write.
+// restoreSecondaryBesideUnreadablePrimary gives the secondary metadata from before the last write of faultyBlock. The
+// primary can then read neither its image nor its checksums for duration, of which 6 s pass.
+func restoreSecondaryBesideUnreadablePrimary(s *simulation, restoresImages bool, duration time.Duration) *checkedRun {
+	r := startRunWithoutChecksumCache(s)
+	r.isIdle = true
+	r.RunFor(settleTime)
+	backup := r.takeBackup(r.secondary)
+	r.writeAndFlush(faultyBlock)
+	r.RunFor(10 * time.Second)
+	r.Witness.SetDown(true) // The secondary stays listed.
+	r.stopAndWait(r.secondary)
+	if restoresImages {
+		r.restoreStore(r.secondary, backup)
+	} else {
+		r.restoreMetadata(r.secondary, backup)
+	}
+	r.failReads(r.primary, "", 1, duration)
+	r.start(r.secondary)
+	r.RunFor(time.Second)
+	r.Witness.SetDown(false)
+	r.RunFor(5 * time.Second)
+	return r
+}
+
 // No readable checksum shows that the secondary's copy is that write's, so the read must fail whether it is or not.
 func TestReadFailsWithUnreadableChecksumsBesideRestoredPeer(t *testing.T) {
 	for name, restoresImages := range map[string]bool{"metadata": false, "store": true} {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, 2, func(s *simulation) {
-				r := startRunWithoutChecksumCache(s)
-				r.isIdle = true
-				r.RunFor(settleTime)
-				backup := r.takeBackup(r.secondary)
-				r.writeAndFlush(faultyBlock)
-				r.RunFor(10 * time.Second)
-				r.Witness.SetDown(true) // The secondary stays listed.
-				r.stopAndWait(r.secondary)
-				if restoresImages {
-					r.restoreStore(r.secondary, backup)
-				} else {
-					r.restoreMetadata(r.secondary, backup)
-				}
-				r.failReads(r.primary, "", 1, 20*time.Second)
-				r.start(r.secondary)
-				r.RunFor(time.Second)
-				r.Witness.SetDown(false)
-				r.RunFor(5 * time.Second)
-				err := r.execute(volumeNames[0], &block.Request{Op: block.OpRead, Offset: faultyBlock * block.Size, Length: block.Size})
+				r := restoreSecondaryBesideUnreadablePrimary(s, restoresImages, 20*time.Second)
+				err := r.readBlock(r.oracle.getBlock(volumeNames[0], faultyBlock))
 				require(err != nil, "block %d was served without a readable checksum of its last write", faultyBlock)
 				r.RunFor(20 * time.Second)
 				r.requireCorrectOutcome()
@@ -51,8 +57,35 @@ func TestReadFailsWithUnreadableChecksumsBesideRestoredPeer(t *testing.T) {
 	}
 }
 
+// The restored node is readmitted, and takes over once its source gives up its disk. It needs no operator once that is back.
+func TestSourceWithUnreadableChecksumsProvesBlocksOnItsReturn(t *testing.T) {
+	forEachSeed(t, 1, func(s *simulation) {
+		r := restoreSecondaryBesideUnreadablePrimary(s, true, time.Minute)
+		r.awaitSoleRole(r.secondary, recoveryTimeout)
+		r.inject(r.crash, r.primary)
+		require(r.getStatus(r.secondary).UnrepairedDivergences > 0, "no block is reported")
+		b := r.oracle.getBlock(volumeNames[0], faultyBlock)
+		require(r.readBlock(b) != nil, "block %d was served without a copy of its last write", faultyBlock)
+		r.Hosts[r.primary].Disk.Faults = world.DiskFaults{}
+		r.start(r.primary)
+		require(r.runUntilInSync(recoveryTimeout), "the pair is not in sync")
+		requireNoError(r.readBlock(b))
+	})
+}
+
 // Without the retry, both logs would count as lost.
 func TestTransientReadErrorOfLogsAtStartNeedsNoOperator(t *testing.T) {
+	runWithUnreadableLogs(t, func(path string, offset int64) bool {
+		return strings.HasPrefix(path, logPath) && offset >= 2*block.Size
+	})
+}
+
+// The second file has a header, but no batches.
+func TestTransientReadErrorOfLogHeadersNeedsNoOperator(t *testing.T) {
+	runWithUnreadableLogs(t, func(path string, offset int64) bool { return path == logPath && offset < 2*block.Size })
+}
+
+func runWithUnreadableLogs(t *testing.T, isUnreadable func(path string, offset int64) bool) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
 		r := startCheckedRun(s)
 		r.RunFor(time.Second)
@@ -62,7 +95,7 @@ func TestTransientReadErrorOfLogsAtStartNeedsNoOperator(t *testing.T) {
 		for _, id := range []block.NodeID{r.primary, r.secondary} {
 			deadline := r.Now() + 5*time.Second
 			r.Hosts[id].Disk.OnApply = func(path string, op *store.Op) {
-				if op.Kind == store.Read && strings.HasPrefix(path, logPath) && op.Offset >= 2*block.Size && r.Now() < deadline {
+				if op.Kind == store.Read && isUnreadable(path, op.Offset) && r.Now() < deadline {
 					op.Err = unix.EIO
 				}
 			}

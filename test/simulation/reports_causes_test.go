@@ -131,3 +131,20 @@ func TestWriteToUnreadableBlockOutlivesCrash(t *testing.T) {
 		r.requireCorrectOutcome()
 	})
 }
+
+func TestSoleNodeReportsDamagedBlockOnce(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		const index = 2 * areaBlocks
+		c.isIdle = true
+		c.degrade(c.primary)
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], index, 1))
+		c.Hosts[c.primary].Disk.DamageBlock(getImagePath(volumeNames[0]), index)
+		for range 2 {
+			err := c.execute(volumeNames[0], &block.Request{Op: block.OpRead, Offset: index * block.Size, Length: block.Size})
+			require(err != nil, "the damaged block was served")
+		}
+		c.RunFor(time.Second)
+		reports := c.nodes[c.primary].pair.ListDivergences()
+		require(len(reports) == 1 && c.isReportedOn(c.primary, index, divergence.NoGoodCopy), "the reports are %+v", reports)
+	})
+}

@@ -86,7 +86,6 @@ func TestVerifyReadsEqualCopiesOnceInLargeRequests(t *testing.T) {
 // Equal digests say nothing about the table, and matching tables nothing about the other copy.
 func TestVerifyFindsDamageThatOnlyOneCheckShows(t *testing.T) {
 	const blockCount, equalIndex, collidingIndex = 300, 70, 299
-	const originalStamp, collidingStamp = 80017, 91461 // A birthday search has found them.
 	forEachSeed(t, 2, func(s *simulation) {
 		c := &scenario{injector: &injector{guests: startWithIdleGuests(s)}, primary: nodeA}
 		c.fillVolume("full", blockCount)

@@ -33,7 +33,7 @@ func buildCollision(t *testing.T, content []byte) []byte {
 // forEachRelease runs test on each release's pair that stopped in sync, with a running witness.
 func forEachRelease(t *testing.T, test func(t *testing.T, p *pairtest.Pair)) {
 	t.Parallel()
-	for _, directory := range listFiles(t, "testdata/*") {
+	for _, directory := range listConvertedFormats(t) {
 		t.Run(filepath.Base(directory), func(t *testing.T) {
 			t.Parallel()
 			p := restoreArchive(t, filepath.Join(directory, "in-sync.tar.gz"), nil)

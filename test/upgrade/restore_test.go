@@ -38,6 +38,9 @@ func restoreArchive(t *testing.T, archivePath string, rebootedNodes []block.Node
 			payload = regexp.MustCompile(`"files":\[\d+,\d+\],|"peer_address":"[^"]*",`).ReplaceAll(payload, nil)
 			return regexp.MustCompile(`"complete_boot":"[^"]+"`).ReplaceAll(payload, fmt.Appendf(nil, `"complete_boot":%q`, bootID))
 		})
+		if filepath.Dir(archivePath) == currentFormatDirectory { // Only a reboot is tested, and not every file of it has an owner block.
+			require.NoError(t, os.RemoveAll(p.GetPath(node, "volatile")))
+		}
 		claimVolatileFiles(t, p.GetPath(node, "volatile/*"), bootID)
 	}
 	for _, volume := range volumes {

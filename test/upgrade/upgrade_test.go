@@ -56,15 +56,44 @@ func TestMain(m *testing.M) {
 
 func TestArchivesUpgradeWhole(t *testing.T) {
 	t.Parallel()
-	directories := listFiles(t, "testdata/*")
-	require.NotEmpty(t, directories)
-	for _, directory := range directories {
+	for _, directory := range listConvertedFormats(t) {
 		for _, scenario := range scenarios {
 			t.Run(fmt.Sprintf("%s,%s,rebooted=%v", filepath.Base(directory), scenario.name, scenario.rebootedNodes), func(t *testing.T) {
 				t.Parallel()
 				checkArchive(t, scenario, filepath.Join(directory, scenario.name+".tar.gz"))
 			})
 		}
+	}
+}
+
+// currentFormatDirectory has the archives that need no conversion. The release that changes the format converts them too.
+const currentFormatDirectory = "testdata/format-5"
+
+func listConvertedFormats(t *testing.T) []string {
+	directories := slices.DeleteFunc(listFiles(t, "testdata/*"), func(path string) bool { return path == currentFormatDirectory })
+	require.NotEmpty(t, directories)
+	return directories
+}
+
+// Every acknowledged write of this format is durable, and the nodes replay their logs themselves.
+func TestArchivesOfCurrentFormatOpenWhole(t *testing.T) {
+	t.Parallel()
+	for _, state := range states {
+		t.Run(state.name, func(t *testing.T) {
+			t.Parallel()
+			p := restoreArchive(t, filepath.Join(currentFormatDirectory, state.name+".tar.gz"), pairtest.Nodes)
+			p.StartWitness()
+			p.StartNodes(pairtest.Nodes...)
+			p.WaitUntil("the pair is confirmed at its new addresses", func() bool {
+				_, isInSync := p.IsInSync()
+				return isInSync || p.GetService(nodeA).ConfirmPair(t.Context()) == nil
+			})
+			requireContent(t, p, scenario{state: state})
+			require.Contains(t, []int{0, 1}, p.StartCommand(p.AwaitProven(), "verify", "run").AwaitExitCode())
+			p.RequireIdentical("vm00", "vm01")
+			require.True(t, findReport(t, p, repairedBlock).Repaired)
+			require.True(t, state.hasCrashed || findReport(t, p, damagedBlock).Repaired)
+		})
 	}
 }
 

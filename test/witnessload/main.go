@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -40,9 +41,10 @@ func main() {
 	flag.IntVar(&load.pairCount, "degraded", 0, "number of further pairs that are degraded, and publish their log positions")
 	flag.DurationVar(&load.flushInterval, "flush-interval", 0, "mean time between a publication and the next; 0 saturates the witness")
 	flag.DurationVar(&load.duration, "duration", 10*time.Second, "how long the degraded pairs publish")
+	silentCount := flag.Int("silent", 0, "number of the pairs that never publish a status")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	err := run(ctx, *executable, *parent, max(*pairCount, 10), load)
+	err := run(ctx, *executable, *parent, max(*pairCount, 10), *silentCount, load)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "witnessload:", err)
@@ -50,7 +52,7 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, executable, parent string, pairCount int, load degradedLoad) (err error) {
+func run(ctx context.Context, executable, parent string, pairCount, silentCount int, load degradedLoad) (err error) {
 	directory, err := os.MkdirTemp(parent, "witnessload")
 	if err != nil {
 		return err
@@ -83,26 +85,55 @@ func run(ctx context.Context, executable, parent string, pairCount int, load deg
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var failureCount atomic.Int64
-	for _, pair := range pairs {
+	silentCount = min(silentCount, pairCount)
+	for _, pair := range pairs[silentCount:] {
 		go pair.publishPeriodically(ctx, &failureCount)
 	}
-	if load.pairCount > 0 {
-		return load.measure(ctx, fleet, pairs[:pairCount], pairs[pairCount:])
-	}
 	time.Sleep(witness.StatusInterval)
-	for round := 0; round < 3 && ctx.Err() == nil; round++ {
-		time.Sleep(time.Second)
-		if err := measureSwaps(pairs[round*pairCount/10:][:pairCount/10]); err != nil {
-			return err
-		}
-		start := time.Now()
-		if output, err := exec.Command(executable, "fleet", "status", "--config", fleet.OperatorConfigPath()).CombinedOutput(); err != nil {
-			return fmt.Errorf("fleet status: %w: %.300s", err, output)
-		}
-		fmt.Printf("fleet status: %v\n", time.Since(start).Round(time.Millisecond))
+	startCPU, startErr := sumMemberCPU(fleet)
+	time.Sleep(witness.StatusInterval)
+	endCPU, endErr := sumMemberCPU(fleet)
+	if err := errors.Join(startErr, endErr); err != nil {
+		return err
 	}
+	fmt.Printf("members with only the reports: %.2f cores in all\n", (endCPU-startCPU)/witness.StatusInterval.Seconds())
+	var statusLog latencyLog
+	var group errgroup.Group
+	group.Go(func() error {
+		return statusLog.repeatRequest(ctx, time.Second, func() error { return checkFleetStatus(executable, fleet, len(pairs), silentCount) })
+	})
+	if load.pairCount > 0 {
+		err = load.measure(ctx, fleet, pairs[:pairCount], pairs[pairCount:])
+	}
+	for round := 0; round < 3 && load.pairCount == 0 && err == nil && ctx.Err() == nil; round++ {
+		time.Sleep(2 * time.Second)
+		err = measureSwaps(pairs[round*pairCount/10:][:pairCount/10])
+	}
+	err = errors.Join(err, ctx.Err())
+	cancel()
+	err = errors.Join(err, group.Wait())
+	printLatencies("fleet status", statusLog.latencies)
 	fmt.Printf("failed publications: %d\n", failureCount.Load())
-	return ctx.Err()
+	return err
+}
+
+// checkFleetStatus fails unless `fleet status` lists pairCount pairs, and silentCount of them as silent.
+func checkFleetStatus(executable string, fleet provision.Fleet, pairCount, silentCount int) error {
+	output, err := exec.Command(executable, "fleet", "status", "--config", fleet.OperatorConfigPath()).CombinedOutput()
+	if text := string(output); !strings.Contains(text, fmt.Sprintf(" of %d pairs", pairCount)) || strings.Count(text, "  silent  ") != silentCount {
+		return errors.Join(fmt.Errorf("fleet status lacks some of %d pairs, or of %d silent ones: %.600s", pairCount, silentCount, text), err)
+	}
+	return nil
+}
+
+// newStatus returns a status whose summary is as long as that of a busy node.
+func newStatus(node block.NodeID, role admin.Role) admin.Status {
+	return admin.Status{
+		Node: node, Role: role, State: admin.InSync, Serving: role == admin.Primary, CanFailOver: true, Version: "0.5.0",
+		ListenAddress: "192.0.2.10:7420", PeerAddress: "192.0.2.11:7420", VMs: make([]admin.VMStatus, 40), Volumes: make([]admin.Volume, 40),
+		Space: admin.Space{TotalBytes: 8 << 40, FreeBytes: 5 << 40, AllocatedBytes: 3 << 40, UnallocatedBytes: 1 << 40},
+		Load:  admin.Load{RequestsPerSecond: 20000, BytesPerSecond: 400 << 20, WriteP99Microseconds: 500},
+	}
 }
 
 func createPair(ctx context.Context, fleet provision.Fleet, name string, addresses [2]string) (*simulatedPair, error) {
@@ -136,8 +167,8 @@ func (p *simulatedPair) publishPeriodically(ctx context.Context, failureCount *a
 	time.Sleep(rand.N(witness.StatusInterval))
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		if errors.Join(
-			p.client.PublishStatus(admin.Status{Node: block.NodeA, Role: admin.Primary, State: admin.InSync, Serving: true, CanFailOver: true}),
-			p.client.PublishStatus(admin.Status{Node: block.NodeB, Role: admin.Secondary, State: admin.InSync, CanFailOver: true}),
+			p.client.PublishStatus(newStatus(block.NodeA, admin.Primary)),
+			p.client.PublishStatus(newStatus(block.NodeB, admin.Secondary)),
 			p.client.PublishCheckpoints([2]membership.Checkpoint{{Disk: "disk-a", Number: number}, {Disk: "disk-b", Number: number}}),
 		) != nil {
 			failureCount.Add(1)

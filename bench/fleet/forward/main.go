@@ -1,5 +1,5 @@
 // Command forward connects a guest on one machine to nodes on others. Each argument is
-// SOCKET_PATH=HOST:PORT, where HOST:PORT is a `twindisk-campaign relay`. See docs/internals/separate-machines.md.
+// SOCKET_PATH=HOST:PORT, where HOST:PORT is a `twindisk-campaign relay`. See bench/fleet/README.md.
 package main
 
 import (

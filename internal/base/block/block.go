@@ -66,6 +66,8 @@ type Request struct {
 	// BypassesPool makes the volume admit the request at once, without a buffer. An OpRead then
 	// covers whole blocks, and its owner sets Data to a buffer that is aligned for direct I/O.
 	BypassesPool bool
+	// IsBackground marks an OpRead for which no guest waits. The volume reads and checks it outside its loop.
+	IsBackground bool
 	// Offset and Length are in bytes, with any alignment. The front end keeps the
 	// range non-empty, inside the device, and within ChunkLength.
 	Offset, Length int64

@@ -22,7 +22,8 @@ func TestAlarmIsSetAgainByWorkerWithOldClockReading(t *testing.T) {
 	for len(events) == 0 {
 		events = poller.wait(&buffer, false)
 	}
-	g.dispatchLocked(events, readMonotonic())
+	(&worker{group: g, now: readMonotonic()}).dispatchAndLock(events)
+	defer g.mutex.Unlock()
 
 	g.timers.pending[0].deadline = oldReading + time.Hour
 	g.setAlarm(oldReading)

@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"container/heap"
 	"time"
 
 	"twindisk/internal/base/cpu"
@@ -39,19 +38,20 @@ func (l *Loop) SetUrgent(isUrgent bool) {
 	l.background.isUrgent = isUrgent
 }
 
-func (l *Loop) avoidsWorkersLocked() bool {
-	return l.background != nil && !l.background.isUrgent && l.group.policy.isDense()
+// avoidsWorkersLocked is false if b is nil.
+func (b *backgroundThread) avoidsWorkersLocked() bool {
+	return b != nil && !b.isUrgent && b.loop.group.policy.isDense()
 }
 
 // addTimerLocked reports whether the caller must raise signal.
-func (b *backgroundThread) addTimerLocked(added *timer) bool {
-	heap.Push(&b.timers, added)
-	return b.timers[0] == added && !b.isRunning
+func (b *backgroundThread) addTimerLocked(added timer) bool {
+	b.timers.add(added)
+	return b.timers.getEarliest() == added.deadline && !b.isRunning
 }
 
-// acceptLoopLocked takes the loop, which has input and is neither queued nor running.
+// acceptLoopLocked serves a new request for a turn of the loop.
 func (b *backgroundThread) acceptLoopLocked() {
-	b.isRunning, b.loop.isScheduled, b.loop.worker = true, true, nil
+	b.isRunning = true
 	b.loop.group.detachedTurnCount++
 }
 
@@ -74,22 +74,25 @@ func (b *backgroundThread) run() {
 }
 
 func (b *backgroundThread) postExpiredLocked(now time.Duration) {
-	if b.timers.getEarliest() <= now && !b.loop.isScheduled && !b.loop.group.isClosed {
-		b.acceptLoopLocked()
+	for g := b.loop.group; b.timers.getEarliest() <= now; {
+		if request := b.timers.popExpired(); request.isNew && !g.isClosed {
+			b.acceptLoopLocked()
+		} else {
+			g.scheduleLocked(request, now)
+		}
 	}
-	b.timers.postExpired(now)
 }
 
 // runTurnLocked releases the mutex during the turn.
 func (b *backgroundThread) runTurnLocked(now time.Duration) {
 	l, g := b.loop, b.loop.group
-	l.beginTurnLocked(&b.turn, now)
 	g.mutex.Unlock()
+	l.beginTurn(nil, &b.turn, now)
 	l.runTurn()
 	b.turn.runFinalCalls()
 	g.mutex.Lock()
-	if !l.hasInputLocked() {
-		b.isRunning, l.isScheduled = false, false
+	if next := l.endTurn(); !next.isNew {
+		b.isRunning = false
 		g.detachedTurnCount--
 	}
 }

@@ -4,6 +4,7 @@
 // to the peer and the control plane have loops of their own. A Group runs them all:
 //
 //	group.go       the workers, and when one is added
+//	inbox.go       the input of a loop
 //	ready.go       the order in which loops get their turns
 //	worker.go      poll for events, run a turn, spin or sleep
 //	policy.go      how long a worker without work spins
@@ -34,6 +35,8 @@ type Executor interface {
 	AnnounceWork(byteCount int)
 	// ExpectInput says that a transfer continues sooner than a thread would sleep and wake. Only the loop's callbacks may call it.
 	ExpectInput()
+	// GetWorkerIndex returns a small number that identifies the thread of the current batch. Only the loop's callbacks may call it.
+	GetWorkerIndex() int
 	// Now returns the time since boot, including time spent suspended.
 	Now() time.Duration
 }

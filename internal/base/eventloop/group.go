@@ -3,7 +3,11 @@ package eventloop
 import (
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	syscpu "golang.org/x/sys/cpu"
 
 	"twindisk/internal/base/cpu"
 )
@@ -12,8 +16,15 @@ import (
 // that the other goroutines find a Go processor also while every CPU has a worker.
 const SpareProcessorCount = 4
 
-// A ready loop that has waited for maxQueueDelay while all workers are busy gets a further one.
-const maxQueueDelay = 200 * time.Microsecond
+// While all workers are busy, a ready loop gets a further one after minQueueDelay if the average load needs that,
+// and otherwise after maxQueueDelay.
+const minQueueDelay, maxQueueDelay = 10 * time.Microsecond, 200 * time.Microsecond
+
+// Beyond maxSmallTurnCount workers with small turns, further ones would only wait for the group's mutex.
+const maxSmallTurnCount = 8
+
+// A bulk turn leaves one of up to maxBulkWorkerCount workers without a bulk turn, and from minQueueLength without any turn.
+const maxBulkWorkerCount, minQueueLength = 3, 2
 
 // Group runs loops on one worker, so that their state stays in one CPU's cache. Further workers
 // are awake only around bulk turns, or while the others are saturated. All workers poll one epoll instance.
@@ -22,15 +33,16 @@ const maxQueueDelay = 200 * time.Microsecond
 type Group struct {
 	poller  *poller
 	threads threadPool
+	// watchers maps a watcherKey to its *Watcher.
+	watchers   sync.Map
+	generation atomic.Int32
+	_          syscpu.CacheLinePad
 
-	mutex  cpu.SpinMutex
-	ready  readyQueue
-	timers timers
-	// watchers is indexed by file descriptor.
-	watchers   []*Watcher
-	generation int32
-	watchdog   *watchdog
-	policy     policy
+	mutex    cpu.SpinMutex
+	ready    readyQueue
+	timers   timers
+	watchdog *watchdog
+	policy   policy
 
 	// workers holds the workers that poll and run turns, in the order in which they were woken.
 	// spareWorkers is a stack of those that sleep until they are needed.
@@ -112,7 +124,7 @@ func (g *Group) claimInterrupt() bool {
 func (g *Group) addWorker() *worker {
 	w := popLast(&g.spareWorkers)
 	if w == nil {
-		w = &worker{group: g}
+		w = &worker{group: g, index: len(g.workers)}
 		go w.run()
 	}
 	g.workers = append(g.workers, w)
@@ -128,9 +140,8 @@ func (g *Group) retireWorker(w *worker) {
 	}
 }
 
-// requestWorkers notes that workerCount workers are useful now. It returns nil, or a result of addWorker.
-func (g *Group) requestWorkers(workerCount int, now time.Duration) *worker {
-	g.policy.recordDemand(workerCount, now)
+// requestWorkers returns nil, or a result of addWorker if there are fewer than workerCount.
+func (g *Group) requestWorkers(workerCount int) *worker {
 	if len(g.workers) >= min(workerCount, g.policy.getMaxWorkerCount()) {
 		return nil
 	}
@@ -144,10 +155,14 @@ func (g *Group) recordTurnStart(w *worker) *worker {
 	g.policy.recordTurnStart(w.now)
 	g.watchdog.postpone(w.now)
 	delay := g.ready.getDelay(w.now)
-	if g.busyCount < len(g.workers) || delay < handOverDelay || delay < maxQueueDelay && g.busyCount >= g.policy.countLoadedWorkers() {
+	if g.busyCount < len(g.workers) || delay < minQueueDelay || delay < maxQueueDelay && g.busyCount >= g.policy.countLoadedWorkers() {
 		return nil
 	}
-	return g.requestWorkers(g.busyCount+1, w.now)
+	if g.busyCount-g.bulkCount >= maxSmallTurnCount {
+		return nil
+	}
+	g.policy.recordDemand(g.busyCount+1, w.now+standbyDuration)
+	return g.requestWorkers(g.busyCount + 1)
 }
 
 // recordBulkTurn returns nil, or a result of addWorker for the other loops during the turn of w. Under light
@@ -161,9 +176,14 @@ func (g *Group) recordBulkTurn(w *worker) *worker {
 	if !g.policy.isDense() || !g.policy.maySpin() && g.ready.isEmpty() {
 		return nil
 	}
-	g.policy.recordDemand(2, w.turnStart+standbyDuration) // A large request has its further turns until about then.
-	g.policy.recordDemand(g.bulkCount+1, w.turnStart)
-	return g.requestWorkers(min(g.bulkCount+1, g.policy.WakeLimit), w.turnStart)
+	if g.policy.isSustained() {
+		g.policy.recordDemand(1, w.turnStart+firstBulkStandby)
+		g.policy.recordDemand(2, w.turnStart+secondBulkStandby)
+	}
+	if g.ready.requests.Len() >= minQueueLength {
+		return g.requestWorkers(min(g.busyCount+1, maxBulkWorkerCount))
+	}
+	return g.requestWorkers(min(g.bulkCount+1, maxBulkWorkerCount))
 }
 
 // leaveTurn gives w, which is in a turn, a state that is not counted as busy.
@@ -203,7 +223,7 @@ func (g *Group) replaceBlockedWorkers() {
 		return
 	}
 	g.detachSlowWorkers(readMonotonic())
-	for len(g.workers) < max(1, min(len(g.ready.loops), g.detachedTurnCount)) {
+	for len(g.workers) < max(1, min(g.ready.requests.Len(), g.detachedTurnCount)) {
 		g.addWorker().wake()
 	}
 }

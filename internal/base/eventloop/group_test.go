@@ -23,19 +23,28 @@ func newModelGroup(t *testing.T, interval time.Duration) (*Group, *worker) {
 }
 
 func TestBulkTurnsWakeWorkersUpToTheLimit(t *testing.T) {
-	for _, limit := range []int{2, 3} {
-		g, first := newModelGroup(t, 20*microsecond)
-		g.policy.WakeLimit = limit
-		require.Nil(t, g.recordTurnStart(first))
-		second := g.recordBulkTurn(first)
-		require.NotNil(t, second)
-		require.Equal(t, first.now+2*standbyDuration, g.policy.getSpinDeadline(1))
-		require.Zero(t, g.policy.getSpinDeadline(2))
+	g, first := newModelGroup(t, 20*microsecond)
+	next := first
+	for range maxBulkWorkerCount {
+		require.NotNil(t, next)
+		require.Nil(t, g.recordTurnStart(next))
+		next = g.recordBulkTurn(next)
+	}
+	require.Nil(t, next)
+	require.Equal(t, first.now+secondBulkStandby, g.policy.getSpinDeadline(1))
+	require.Zero(t, g.policy.getSpinDeadline(2), "a third worker sleeps as soon as it has no work")
+}
 
-		require.Nil(t, g.recordTurnStart(second))
-		g.recordBulkTurn(second)
-		require.Len(t, g.workers, limit)
-		require.Equal(t, second.now+standbyDuration, g.policy.getSpinDeadline(2))
+func TestBulkTurnBesideASmallOneWakesAWorkerOnlyForAQueue(t *testing.T) {
+	for queueLength, expectedCount := range map[int]int{minQueueLength - 1: 2, minQueueLength: 3} {
+		g, first := newModelGroup(t, 20*microsecond)
+		g.recordTurnStart(g.addWorker())
+		g.recordTurnStart(first)
+		for range queueLength {
+			postAt(g.NewLoop(), first.now, requestSlack)
+		}
+		g.recordBulkTurn(first)
+		require.Len(t, g.workers, expectedCount, "queue length %d", queueLength)
 	}
 }
 
@@ -48,7 +57,7 @@ func TestBulkTurnWakesNoWorkerUnderLightLoad(t *testing.T) {
 func TestLongQueueDelayAddsOneWorker(t *testing.T) {
 	for delay, expectedCount := range map[time.Duration]int{maxQueueDelay - 1: 1, maxQueueDelay: 2} {
 		g, first := newModelGroup(t, 500*microsecond)
-		g.NewLoop().scheduleLocked(first.now-delay, requestSlack)
+		postAt(g.NewLoop(), first.now-delay, requestSlack)
 		for range 3 {
 			g.recordTurnStart(first)
 			g.leaveTurn(first, polling)
@@ -59,16 +68,17 @@ func TestLongQueueDelayAddsOneWorker(t *testing.T) {
 
 func TestBackgroundWorkAddsNoWorker(t *testing.T) {
 	g, first := newModelGroup(t, 500*microsecond)
-	g.NewLoop().scheduleLocked(first.now-time.Second, backgroundSlack+1)
+	postAt(g.NewLoop(), first.now-time.Second, backgroundSlack+1)
 	require.Nil(t, g.recordTurnStart(first))
 	g.leaveTurn(first, polling)
 
 	first.now = readMonotonic()
-	loop, load := g.ready.take(first, first.now), g.policy.meanSmallDuration
-	loop.pending.callbacks = append(loop.pending.callbacks, func() { time.Sleep(idleGap) })
+	load := g.policy.meanSmallDuration
+	request := g.ready.requests.Pop()
+	request.loop.addCallback(func() { time.Sleep(idleGap) }, maxSlack)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	first.runTurn(loop)
+	first.runTurn(request)
 	require.Less(t, g.policy.meanSmallDuration, load)
 }
 
@@ -98,4 +108,17 @@ func TestGroupReturnsToOneSleepingWorker(t *testing.T) {
 		defer g.mutex.Unlock()
 		return g.hasSleeper && len(g.workers) == 1 && g.ready.isEmpty() && g.busyCount == 0 && g.bulkCount == 0 && g.detachedTurnCount == 0
 	}, 30*time.Second, time.Millisecond)
+}
+
+func TestSmallTurnsAddWorkersUpToTheLimit(t *testing.T) {
+	g, next := newModelGroup(t, 20*microsecond)
+	g.policy.standbyDeadlines = make([]time.Duration, 2*maxSmallTurnCount)
+	for range maxSmallTurnCount {
+		g.spareWorkers = append(g.spareWorkers, &worker{group: g, now: next.now})
+	}
+	postAt(g.NewLoop(), next.now-maxQueueDelay, requestSlack)
+	for next != nil {
+		next = g.recordTurnStart(next)
+	}
+	require.Len(t, g.workers, maxSmallTurnCount)
 }

@@ -1,9 +1,6 @@
 package eventloop
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // A turn that announces bulkTurnBytes is a bulk turn.
 const bulkTurnBytes = 48 << 10
@@ -17,33 +14,15 @@ type Loop struct {
 	// background is nil unless the loop is a result of NewBackgroundLoop.
 	background *backgroundThread
 
-	// Guarded by the group's mutex.
-	// worker has run the latest turn.
-	worker *worker
-	// The loop has been queued since readyTime, and later input may pass it until dueTime.
-	readyTime, dueTime time.Duration
-	pending            turnInput
-	// slack is the least of the pending input.
-	slack       time.Duration
-	isScheduled bool // The loop is queued or running.
-	isQueued    bool
-	isClosed    bool
-	// pending starts with these arrays, which saves cache misses.
-	firstWatchers  [2]*Watcher
-	firstCallbacks [4]func()
+	inbox inbox
 
-	// Owned by the running turn.
+	// Owned by the running turn. Between turns, the inbox's mutex guards them.
+	worker   *worker
 	current  *turnState
 	turnTime time.Duration
 	// announcedBytes and expectsInput collect the calls of AnnounceWork and ExpectInput.
 	announcedBytes int
 	expectsInput   bool
-}
-
-// turnInput is the work that arrives from outside a loop.
-type turnInput struct {
-	watchers  []*Watcher
-	callbacks []func()
 }
 
 // turnState holds the lists of a running turn. It belongs to the thread that runs that, and so stays in its cache.
@@ -63,8 +42,8 @@ func (t *turnState) runFinalCalls() {
 
 // NewLoop starts a loop.
 func (g *Group) NewLoop() *Loop {
-	l := &Loop{group: g, slack: maxSlack}
-	l.pending = turnInput{l.firstWatchers[:0], l.firstCallbacks[:0]}
+	l := &Loop{group: g, inbox: inbox{slack: maxSlack}}
+	l.inbox.pending = turnInput{l.inbox.firstWatchers[:0], l.inbox.firstCallbacks[:0]}
 	return l
 }
 
@@ -73,68 +52,22 @@ func (l *Loop) NewSibling() *Loop { return l.group.NewLoop() }
 
 // Close stops the loop after the callbacks already posted. Later posts are dropped.
 func (l *Loop) Close() {
-	l.group.mutex.Lock()
-	defer l.group.mutex.Unlock()
-	l.isClosed = true
-	for fd, watcher := range l.group.watchers {
-		if watcher != nil && watcher.loop == l {
-			l.group.watchers[fd] = nil
+	l.inbox.mutex.Lock()
+	l.inbox.isClosed = true
+	l.inbox.mutex.Unlock()
+	for key, watcher := range l.group.watchers.Range {
+		if watcher.(*Watcher).loop == l {
+			l.group.watchers.Delete(key)
 		}
 	}
 }
 
 // Post implements Executor.
-func (l *Loop) Post(callback func()) { l.post(callback, continuationSlack) }
+func (l *Loop) Post(callback func()) { l.group.schedule(l.addCallback(callback, continuationSlack)) }
 
 // PostDeferrable implements Executor.
 func (l *Loop) PostDeferrable(maxDelay time.Duration, callback func()) {
-	l.post(callback, requestSlack+maxDelay)
-}
-
-func (l *Loop) post(callback func(), slack time.Duration) {
-	g, now := l.group, readMonotonic()
-	g.mutex.Lock()
-	isReady := l.postLocked(callback, now, slack)
-	mustInterrupt := isReady && g.claimInterrupt()
-	g.mutex.Unlock()
-	if mustInterrupt {
-		g.poller.interrupt()
-	}
-}
-
-// postLocked reports whether the loop has become ready.
-func (l *Loop) postLocked(callback func(), now, slack time.Duration) bool {
-	if l.isClosed {
-		return false
-	}
-	l.pending.callbacks = append(l.pending.callbacks, callback)
-	return l.scheduleLocked(now, slack)
-}
-
-// scheduleLocked reports whether the loop has become ready.
-func (l *Loop) scheduleLocked(now, slack time.Duration) bool {
-	g := l.group
-	l.slack = min(l.slack, slack)
-	if !l.isScheduled {
-		l.isScheduled = true
-		g.ready.push(l, now, slack+l.getBulkSlack())
-		return true
-	}
-	if l.isQueued {
-		g.ready.advance(l, now+slack+l.getBulkSlack())
-	}
-	return false
-}
-
-// getBulkSlack lets small turns pass a loop whose latest turn was a bulk turn. The loop must not be running.
-func (l *Loop) getBulkSlack() time.Duration {
-	switch {
-	case !l.isBulk():
-		return 0
-	case l.group.policy.isStreaming():
-		return requestSlack + maxQueueDelay
-	}
-	return requestSlack / 2
+	l.group.schedule(l.addCallback(callback, requestSlack+maxDelay))
 }
 
 // isBulk describes the running or latest turn.
@@ -157,6 +90,14 @@ func (l *Loop) AnnounceWork(byteCount int) {
 // ExpectInput implements Executor.
 func (l *Loop) ExpectInput() { l.expectsInput = true }
 
+// GetWorkerIndex implements Executor.
+func (l *Loop) GetWorkerIndex() int {
+	if l.worker == nil {
+		return 0
+	}
+	return l.worker.index
+}
+
 // Call runs callback on the loop, which must be open, and waits for it. The
 // loop's own callbacks must not use it.
 func (l *Loop) Call(callback func()) {
@@ -168,19 +109,19 @@ func (l *Loop) Call(callback func()) {
 // Defer implements Executor. A callback that a deferred callback defers runs in the same turn.
 func (l *Loop) Defer(callback func()) { l.current.deferred = append(l.current.deferred, callback) }
 
-// RunAfterTurn runs call on the turn's thread, once the loop may have its next turn on another. It is for a system
-// call that rarely blocks, and must not use the loop's state. Only the loop's callbacks may call it.
+// RunAfterTurn runs call on the turn's thread, once the loop may have its next turn on another. It is for the system
+// call that starts disk operations, and must not use the loop's state. Only the loop's callbacks may call it.
 func (l *Loop) RunAfterTurn(call func()) { l.current.finalCalls = append(l.current.finalCalls, call) }
 
 // After implements Executor.
 func (l *Loop) After(delay time.Duration, callback func()) {
 	g, now := l.group, readMonotonic()
-	added, mustSignal := &timer{now + min(delay, never-now), l, callback}, false
+	added, mustSignal := timer{now + min(delay, never-now), l, callback}, false
 	g.mutex.Lock()
-	if l.avoidsWorkersLocked() {
+	if l.background.avoidsWorkersLocked() {
 		mustSignal = l.background.addTimerLocked(added)
 	} else {
-		heap.Push(&g.timers.pending, added)
+		g.timers.pending.add(added)
 	}
 	if g.hasSleeper && !g.isClosed {
 		g.setAlarm(now)
@@ -203,17 +144,6 @@ func (l *Loop) Now() time.Duration { return systemClock.read() }
 // Its origin differs from that of Now. Only the loop's callbacks may call it.
 func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
-// beginTurnLocked takes the pending input. What arrives later waits for the next turn.
-func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
-	l.announcedBytes, l.expectsInput, l.slack = 0, false, maxSlack
-	l.turnTime, l.current = max(l.turnTime, now), turn
-	turn.watchers, turn.callbacks = append(turn.watchers, l.pending.watchers...), append(turn.callbacks, l.pending.callbacks...)
-	l.pending = turnInput{clearSlice(l.pending.watchers), clearSlice(l.pending.callbacks)}
-	for _, watcher := range l.current.watchers {
-		watcher.isPending = false
-	}
-}
-
 func (l *Loop) runTurn() {
 	for _, watcher := range l.current.watchers {
 		if !watcher.isClosed {
@@ -230,16 +160,6 @@ func (l *Loop) runTurn() {
 	turn.turnInput = turnInput{clearSlice(turn.watchers), clearSlice(turn.callbacks)}
 	turn.deferred = clearSlice(turn.deferred)
 	l.current = nil
-}
-
-func (l *Loop) hasInputLocked() bool { return len(l.pending.watchers)+len(l.pending.callbacks) > 0 }
-
-// endTurnLocked queues the loop again if it has more input.
-func (l *Loop) endTurnLocked(now time.Duration) {
-	l.isScheduled = false
-	if l.hasInputLocked() {
-		l.scheduleLocked(now, max(l.slack, requestSlack))
-	}
 }
 
 // clearSlice empties slice and releases what it references.

@@ -191,9 +191,9 @@ func TestClosedWatcherDropsItsPendingEvent(t *testing.T) {
 	loop.Call(func() {
 		err = watcher.WatchOutput(true)
 		for isPending := false; err == nil && !isPending; time.Sleep(time.Millisecond) {
-			loop.group.mutex.Lock()
+			loop.inbox.mutex.Lock()
 			isPending = watcher.isPending
-			loop.group.mutex.Unlock()
+			loop.inbox.mutex.Unlock()
 		}
 		watcher.Close()
 	})

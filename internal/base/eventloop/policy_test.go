@@ -26,6 +26,7 @@ func TestWorkersFollowTheLoad(t *testing.T) {
 	}{
 		"half a core of small turns": {20 * microsecond, 10 * microsecond, false, 1},
 		"saturated by short turns":   {10 * microsecond, 10 * microsecond, false, 2},
+		"five cores of small turns":  {2 * microsecond, 10 * microsecond, false, 3},
 		"rare bulk turns":            {5000 * microsecond, 100 * microsecond, true, 1},
 		"frequent bulk turns":        {400 * microsecond, 100 * microsecond, true, 1},
 		"two cores of bulk turns":    {50 * microsecond, 100 * microsecond, true, 3},
@@ -59,8 +60,31 @@ func TestOnlyDemandedWorkersSpinUnderLightLoad(t *testing.T) {
 	p := newPolicy(16)
 	now := recordTurns(&p, 0, 500*microsecond, 10*microsecond, false)
 	require.Zero(t, p.getSpinDeadline(0))
-	p.recordDemand(2, now)
+	p.recordDemand(2, now+standbyDuration)
 	for index, expected := range []time.Duration{now + standbyDuration, now + standbyDuration, 0} {
 		require.Equal(t, expected, p.getSpinDeadline(index), "worker %d", index)
 	}
+}
+
+func TestOnlyASustainedLoadSpinsForLong(t *testing.T) {
+	p := newPolicy(16)
+	now := recordTurns(&p, 0, 500*microsecond, 10*microsecond, false)
+	for ; !p.isDense(); now += 20 * microsecond {
+		p.recordTurnStart(now)
+	}
+	require.Equal(t, p.activeAt+briefSpinDuration, p.getSpinDeadline(0))
+	recordTurns(&p, now, 20*microsecond, 10*microsecond, false)
+	require.Equal(t, p.activeAt+p.SpinDuration, p.getSpinDeadline(0))
+}
+
+func TestOnlyASustainedLoadSpinsForTheDisk(t *testing.T) {
+	p := newPolicy(16)
+	p.Polling, p.isCrowded = BalancedSecondaryPolling, func() bool { return false }
+	now := recordTurns(&p, 0, 500*microsecond, 10*microsecond, false)
+	p.recordSubmission(now)
+	require.Zero(t, p.getSpinDeadline(0))
+	now = recordTurns(&p, now, 20*microsecond, 10*microsecond, false)
+	p.recordSubmission(now)
+	require.Equal(t, now+submissionStandby, p.getSpinDeadline(0))
+	require.Zero(t, p.getSpinDeadline(1))
 }

@@ -1,14 +1,14 @@
 package eventloop
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
+
+	"twindisk/internal/base/fifo"
 )
 
-// handOverDelay is how long a ready loop waits for the worker whose cache holds its state, before
-// another runs it or is woken for it. It also bounds how long ready loops postpone polling.
-const handOverDelay = 10 * time.Microsecond
+// pollInterval bounds how long ready loops postpone polling.
+const pollInterval = 30 * time.Microsecond
 
 // Each input of a loop has a slack: the time for which input with less slack may pass it.
 // A write has several turns on each node, and without that would wait for the same queue before each.
@@ -22,56 +22,110 @@ const (
 	maxSlack        = time.Second
 )
 
-// readyQueue holds the loops that have input, in the order of their due times. The group's mutex guards it.
+// A loop whose state is in a worker's cache may pass up to affinityDepth others that are due up to affinitySlack earlier.
+const affinityDepth, affinitySlack = 12, 40 * time.Microsecond
+
+// turnRequest asks for a turn of loop. The zero value asks for nothing.
+// It has all that the group needs to know of the loop, so that no loop's memory is read under the group's mutex.
+type turnRequest struct {
+	loop       *Loop
+	background *backgroundThread
+	slack      time.Duration
+	// Unless isNew, the request only advances an earlier one.
+	isNew bool
+	// isBulk and worker describe the loop's latest turn.
+	isBulk bool
+	worker *worker
+	// The request has been queued since readyTime, and later ones may pass it until dueTime.
+	readyTime, dueTime time.Duration
+}
+
+// readyQueue holds the requests for turns, in the order of their due times. The group's mutex guards it.
 type readyQueue struct {
-	loops []*Loop
-	// pushCount lets a spinning worker notice a new loop without the mutex.
+	requests fifo.Queue[turnRequest]
+	// pushCount lets a spinning worker notice a new request without the mutex.
 	pushCount atomic.Uint32
 }
 
-func (q *readyQueue) isEmpty() bool { return len(q.loops) == 0 }
+func (q *readyQueue) isEmpty() bool { return q.requests.Len() == 0 }
 
-func (q *readyQueue) push(l *Loop, now, slack time.Duration) {
-	l.readyTime, l.dueTime, l.isQueued = now, now+slack, true
-	q.loops = append(q.loops, l)
-	q.moveForward(len(q.loops) - 1)
+func (q *readyQueue) push(request turnRequest) {
+	q.requests.Push(request)
+	moveLastForward(q.requests.Items())
 	q.pushCount.Add(1)
 }
 
-// advance makes the queued loop l due by dueTime.
-func (q *readyQueue) advance(l *Loop, dueTime time.Duration) {
-	if dueTime < l.dueTime {
-		l.dueTime = dueTime
-		q.moveForward(slices.Index(q.loops, l))
-	}
-}
-
-func (q *readyQueue) moveForward(index int) {
-	for ; index > 0 && q.loops[index-1].dueTime > q.loops[index].dueTime; index-- {
-		q.loops[index-1], q.loops[index] = q.loops[index], q.loops[index-1]
-	}
-}
-
-// isPollDue reports whether a worker must poll before it takes a loop. pollTime is that of the latest poll.
-func (q *readyQueue) isPollDue(pollTime, now time.Duration) bool {
-	return !q.isEmpty() && (now-pollTime > handOverDelay || now > pollTime && q.loops[0].dueTime > now+requestSlack)
-}
-
-// take removes the first loop that w may run, or returns nil.
-func (q *readyQueue) take(w *worker, now time.Duration) *Loop {
-	for index, l := range q.loops {
-		if l.worker == w || l.worker == nil || now-l.readyTime >= handOverDelay || l.worker.state != polling {
-			l.worker, l.isQueued, q.loops = w, false, slices.Delete(q.loops, index, index+1)
-			return l
+// advance has no effect if the loop is due earlier, its turn has just been taken, or its request has yet to be pushed.
+func (q *readyQueue) advance(request turnRequest) {
+	requests := q.requests.Items()
+	for index := len(requests) - 1; index >= 0 && requests[index].dueTime > request.dueTime; index-- {
+		if earlier := &requests[index]; earlier.loop == request.loop {
+			earlier.slack, earlier.dueTime = request.slack, request.dueTime
+			moveLastForward(requests[:index+1])
+			return
 		}
 	}
-	return nil
 }
 
-// getDelay returns the time for which the first loop has waited, or 0 unless a guest waits for it.
+func moveLastForward(requests []turnRequest) {
+	for index := len(requests) - 1; index > 0 && requests[index-1].dueTime > requests[index].dueTime; index-- {
+		requests[index-1], requests[index] = requests[index], requests[index-1]
+	}
+}
+
+// pop removes the first request of a non-empty queue, or one that is due almost as early and whose loop has last run on w.
+func (q *readyQueue) pop(w *worker) turnRequest {
+	requests := q.requests.Items()
+	for index := 0; index < min(len(requests), affinityDepth) && requests[index].dueTime <= requests[0].dueTime+affinitySlack; index++ {
+		if own := requests[index]; own.worker == w {
+			copy(requests[1:], requests[:index])
+			requests[0] = own
+			break
+		}
+	}
+	return q.requests.Pop()
+}
+
+// isPollDue reports whether a worker must poll before it takes a request. pollTime is that of the latest poll.
+func (q *readyQueue) isPollDue(pollTime, now time.Duration) bool {
+	return !q.isEmpty() &&
+		(now-pollTime > pollInterval || now > pollTime && q.requests.Peek().dueTime > now+requestSlack)
+}
+
+// getDelay returns the time for which the first request has waited, or 0 unless a guest waits for it.
 func (q *readyQueue) getDelay(now time.Duration) time.Duration {
-	if q.isEmpty() || q.loops[0].slack > backgroundSlack {
+	if q.isEmpty() || q.requests.Peek().slack > backgroundSlack {
 		return 0
 	}
-	return now - q.loops[0].readyTime
+	return now - q.requests.Peek().readyTime
+}
+
+// schedule passes request to the ready queue, and wakes the sleeping worker for it.
+func (g *Group) schedule(request turnRequest) {
+	if request.loop == nil {
+		return
+	}
+	now := readMonotonic()
+	g.mutex.Lock()
+	g.scheduleLocked(request, now)
+	mustInterrupt := g.claimInterrupt()
+	g.mutex.Unlock()
+	if mustInterrupt {
+		g.poller.interrupt()
+	}
+}
+
+// scheduleLocked lets small turns pass a loop whose latest turn was a bulk turn.
+func (g *Group) scheduleLocked(request turnRequest, now time.Duration) {
+	request.readyTime, request.dueTime = now, now+request.slack
+	if request.isBulk && g.policy.isStreaming() {
+		request.dueTime += requestSlack + maxQueueDelay
+	} else if request.isBulk {
+		request.dueTime += requestSlack
+	}
+	if request.isNew {
+		g.ready.push(request)
+	} else if request.loop != nil {
+		g.ready.advance(request)
+	}
 }

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,18 @@ import (
 type testInput struct {
 	loopIndex   int
 	time, slack time.Duration
+}
+
+// postAt is for a group without workers.
+func postAt(l *Loop, now, slack time.Duration) {
+	l.group.scheduleLocked(l.addCallback(func() {}, slack), now)
+}
+
+func listReadyLoops(g *Group) (loops []*Loop) {
+	for !g.ready.isEmpty() {
+		loops = append(loops, g.ready.requests.Pop().loop)
+	}
+	return loops
 }
 
 func TestLoopsRunInTheOrderOfTheirDueTimes(t *testing.T) {
@@ -28,7 +41,7 @@ func TestLoopsRunInTheOrderOfTheirDueTimes(t *testing.T) {
 		"idle work":              {[]testInput{{a, 0, idle}, {b, idle / 2, request}, {c, idle, next}}, false, []int{b, a, c}},
 		"more urgent input":      {[]testInput{{a, 0, request}, {b, 0, batch}, {b, 1, next}}, false, []int{b, a}},
 		"less urgent input":      {[]testInput{{a, 0, next}, {b, 0, request}, {a, 1, idle}}, false, []int{a, b}},
-		"bulk work":              {[]testInput{{a, 0, request}, {bulk, 0, next}, {b, 1, next}}, false, []int{b, bulk, a}},
+		"bulk work":              {[]testInput{{a, 1, request}, {bulk, 0, next}, {b, 1, next}}, false, []int{b, bulk, a}},
 		"bulk work when streams": {[]testInput{{bulk, 0, next}, {a, 1, request}, {b, maxQueueDelay, request}}, true, []int{a, bulk, b}},
 	} {
 		g := &Group{} // It has no worker.
@@ -38,19 +51,33 @@ func TestLoopsRunInTheOrderOfTheirDueTimes(t *testing.T) {
 		loops := []*Loop{g.NewLoop(), g.NewLoop(), g.NewLoop(), g.NewLoop()}
 		loops[bulk].announcedBytes = bulkTurnBytes
 		for _, input := range test.inputs {
-			loops[input.loopIndex].scheduleLocked(input.time, input.slack)
+			postAt(loops[input.loopIndex], input.time, input.slack)
 		}
-		for _, index := range test.expectedOrder {
-			require.Same(t, loops[index], g.ready.take(&worker{}, 0), name)
+		var order []int
+		for _, loop := range listReadyLoops(g) {
+			order = append(order, slices.Index(loops, loop))
 		}
-		require.True(t, g.ready.isEmpty(), name)
+		require.Equal(t, test.expectedOrder, order, name)
+	}
+}
+
+func TestWorkerPrefersItsOwnLoopsWithinTheAffinitySlack(t *testing.T) {
+	g, own, other := &Group{}, &worker{}, &worker{}
+	var loops []*Loop
+	for index, w := range []*worker{other, other, own, own} {
+		loops = append(loops, g.NewLoop())
+		loops[index].worker = w
+		postAt(loops[index], time.Duration(index)*affinitySlack/2, continuationSlack)
+	}
+	for _, expectedIndex := range []int{2, 0, 3, 1} {
+		require.Same(t, loops[expectedIndex], g.ready.pop(own).loop)
 	}
 }
 
 func TestWorkerPollsOnceBeforeABatch(t *testing.T) {
 	for slack, expected := range map[time.Duration]bool{requestSlack: false, requestSlack + 1: true} {
 		g := &Group{}
-		g.NewLoop().scheduleLocked(1, slack)
+		postAt(g.NewLoop(), 1, slack)
 		require.Equal(t, expected, g.ready.isPollDue(0, 1))
 		require.False(t, g.ready.isPollDue(1, 1))
 	}
@@ -58,10 +85,16 @@ func TestWorkerPollsOnceBeforeABatch(t *testing.T) {
 
 func TestOnlyARequestSourceLetsLaterEventsPass(t *testing.T) {
 	g := &Group{}
+	var watchers []*Watcher
 	for fd := range int32(3) {
-		g.watchers = append(g.watchers, &Watcher{loop: g.NewLoop(), key: watcherKey{fd: fd}})
+		watchers = append(watchers, &Watcher{loop: g.NewLoop(), key: watcherKey{fd: fd}})
+		g.watchers.Store(watchers[fd].key, watchers[fd])
 	}
-	g.watchers[0].MarkRequestSource()
-	g.dispatchLocked([]unix.EpollEvent{{Fd: 0}, {Fd: 1}, {Fd: 2}}, 0)
-	require.Equal(t, []*Loop{g.watchers[1].loop, g.watchers[2].loop, g.watchers[0].loop}, g.ready.loops)
+	watchers[0].MarkRequestSource()
+	(&worker{group: g}).dispatchAndLock([]unix.EpollEvent{{Fd: 0}, {Fd: 1}, {Fd: 2}})
+	loops := listReadyLoops(g)
+	require.Len(t, loops, 3)
+	for index, fd := range []int{1, 2, 0} {
+		require.Same(t, watchers[fd].loop, loops[index])
+	}
 }

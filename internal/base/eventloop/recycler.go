@@ -1,17 +1,30 @@
 package eventloop
 
 import (
+	syscpu "golang.org/x/sys/cpu"
+
 	"twindisk/internal/base/cpu"
-	"twindisk/internal/base/prefetch"
 )
 
 // ObjectPool holds released objects for the Recyclers of any executors. The zero value is ready.
 //
-// It is a stack, so the few objects in use stay in the CPU's cache. Unlike a sync.Pool, it is
+// It has a stack for each worker, so the few objects in use stay in that CPU's cache. Unlike a sync.Pool, it is
 // not known to the runtime, which would keep all that its objects refer to for two more collections.
 type ObjectPool[T any] struct {
+	stacks [maxSmallTurnCount]objectStack[T]
+}
+
+type objectStack[T any] struct {
 	mutex   cpu.SpinMutex
 	objects []*T
+	_       syscpu.CacheLinePad
+}
+
+// pop returns nil if s is empty.
+func (s *objectStack[T]) pop() *T {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return popLast(&s.objects)
 }
 
 // Recycler is one executor's access to an ObjectPool. It passes released objects
@@ -31,15 +44,21 @@ func (r *Recycler[T]) Initialize(executor Executor, pool *ObjectPool[T]) {
 
 // Get returns an object that any executor has released, or a zero one.
 func (r *Recycler[T]) Get() *T {
-	if len(r.released) > 0 {
-		return popObject(&r.released)
+	object := popLast(&r.released)
+	if object == nil {
+		object = r.getOwnStack().pop()
 	}
-	r.pool.mutex.Lock()
-	defer r.pool.mutex.Unlock()
-	if len(r.pool.objects) > 0 {
-		return popObject(&r.pool.objects)
+	for index := 0; object == nil && index < len(r.pool.stacks); index++ {
+		object = r.pool.stacks[index].pop()
 	}
-	return new(T)
+	if object == nil {
+		return new(T)
+	}
+	return object
+}
+
+func (r *Recycler[T]) getOwnStack() *objectStack[T] {
+	return &r.pool.stacks[r.executor.GetWorkerIndex()%len(r.pool.stacks)]
 }
 
 // Put releases object.
@@ -51,22 +70,10 @@ func (r *Recycler[T]) Put(object *T) {
 	}
 }
 
-// AddWorkingSet adds the memory that Put uses to s.
-func (r *Recycler[T]) AddWorkingSet(s *prefetch.Set) {
-	prefetch.AddSliceStart(s, &r.released)
-	prefetch.AddFunc(s, &r.onBatchEnd)
-}
-
 func (r *Recycler[T]) returnToPool() {
-	r.pool.mutex.Lock()
-	r.pool.objects = append(r.pool.objects, r.released...)
-	r.pool.mutex.Unlock()
+	stack := r.getOwnStack()
+	stack.mutex.Lock()
+	stack.objects = append(stack.objects, r.released...)
+	stack.mutex.Unlock()
 	r.released, r.isScheduled = r.released[:0], false
-}
-
-func popObject[T any](stack *[]*T) *T {
-	last := len(*stack) - 1
-	object := (*stack)[last]
-	*stack = (*stack)[:last]
-	return object
 }

@@ -38,19 +38,25 @@ type timer struct {
 	callback func()
 }
 
-// timerHeap implements heap.Interface.
-type timerHeap []*timer
+// timerHeap implements heap.Interface. It holds values, which saves an allocation and cache misses under the group's mutex.
+type timerHeap []timer
 
 func (h timerHeap) Len() int           { return len(h) }
 func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
 func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap) Push(item any)     { *h = append(*h, item.(*timer)) }
+func (h *timerHeap) Push(item any)     { *h = append(*h, item.(timer)) }
 
+// Pop returns nil, since an interface value would be allocated.
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
-	item := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return item
+	(*h)[last], *h = timer{}, (*h)[:last]
+	return nil
+}
+
+// add is heap.Push without an allocation.
+func (h *timerHeap) add(added timer) {
+	*h = append(*h, added)
+	heap.Fix(h, len(*h)-1)
 }
 
 func (h timerHeap) getEarliest() time.Duration {
@@ -60,11 +66,11 @@ func (h timerHeap) getEarliest() time.Duration {
 	return h[0].deadline
 }
 
-func (h *timerHeap) postExpired(now time.Duration) {
-	for h.getEarliest() <= now {
-		expired := heap.Pop(h).(*timer)
-		expired.loop.postLocked(expired.callback, now, requestSlack)
-	}
+// popExpired posts the earliest timer's callback, whose deadline has passed.
+func (h *timerHeap) popExpired() turnRequest {
+	expired := (*h)[0]
+	heap.Pop(h)
+	return expired.loop.addCallback(expired.callback, requestSlack)
 }
 
 // timers holds a group's deadlines. Workers check them between turns, since a timer of the Go

@@ -28,7 +28,7 @@ type Watcher struct {
 	onReady  func()
 	isClosed bool
 	isHungUp atomic.Bool
-	// The group's mutex guards these.
+	// The mutex of the loop's inbox guards these.
 	isPending bool
 	slack     time.Duration
 }
@@ -38,24 +38,23 @@ type Watcher struct {
 // A group can watch each file descriptor only once.
 func (l *Loop) Watch(fd int, onReady func()) (*Watcher, error) {
 	g := l.group
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.generation++
-	watcher := &Watcher{loop: l, key: watcherKey{int32(fd), g.generation}, onReady: onReady}
-	if err := unix.EpollCtl(g.poller.epollFD, unix.EPOLL_CTL_ADD, fd, watcher.key.makeEvent(readEvents)); err != nil {
-		return nil, fmt.Errorf("watch file descriptor %d: %w", fd, err)
+	watcher := &Watcher{loop: l, key: watcherKey{int32(fd), g.generation.Add(1)}, onReady: onReady}
+	l.inbox.mutex.Lock()
+	if !l.inbox.isClosed {
+		g.watchers.Store(watcher.key, watcher)
 	}
-	if !l.isClosed {
-		g.watchers = append(g.watchers, make([]*Watcher, max(fd+1-len(g.watchers), 0))...)
-		g.watchers[fd] = watcher
+	l.inbox.mutex.Unlock()
+	if err := unix.EpollCtl(g.poller.epollFD, unix.EPOLL_CTL_ADD, fd, watcher.key.makeEvent(readEvents)); err != nil {
+		g.watchers.Delete(watcher.key)
+		return nil, fmt.Errorf("watch file descriptor %d: %w", fd, err)
 	}
 	return watcher, nil
 }
 
 // MarkRequestSource says that the events are new requests, which the steps of started ones may pass.
 func (w *Watcher) MarkRequestSource() {
-	w.loop.group.mutex.Lock()
-	defer w.loop.group.mutex.Unlock()
+	w.loop.inbox.mutex.Lock()
+	defer w.loop.inbox.mutex.Unlock()
 	w.slack = requestSlack
 }
 
@@ -75,44 +74,28 @@ func (w *Watcher) IsHungUp() bool { return w.isHungUp.Load() }
 // Close ends the calls to onReady. Call it before closing the file descriptor.
 func (w *Watcher) Close() {
 	if !w.isClosed {
-		w.unregister()
+		w.isClosed = true
+		w.loop.group.watchers.Delete(w.key)
 		_ = unix.EpollCtl(w.loop.group.poller.epollFD, unix.EPOLL_CTL_DEL, int(w.key.fd), nil)
 	}
 }
 
-func (w *Watcher) unregister() {
-	w.isClosed = true
-	g := w.loop.group
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.findWatcher(w.key) != nil {
-		g.watchers[w.key.fd] = nil
-	}
-}
-
-// findWatcher returns nil if the registration has ended.
-func (g *Group) findWatcher(key watcherKey) *Watcher {
-	if uint(key.fd) < uint(len(g.watchers)) && g.watchers[key.fd] != nil && g.watchers[key.fd].key == key {
-		return g.watchers[key.fd]
-	}
-	return nil
-}
-
-// dispatchLocked schedules the loops that watch the sources of events.
-func (g *Group) dispatchLocked(events []unix.EpollEvent, now time.Duration) {
-	g.pollTime = max(g.pollTime, now)
+// dispatchAndLock schedules the loops that watch the sources of events, and returns with the group's mutex.
+func (w *worker) dispatchAndLock(events []unix.EpollEvent) {
+	g := w.group
 	for _, event := range events {
-		watcher := g.findWatcher(watcherKey{event.Fd, event.Pad})
-		if watcher == nil {
-			continue
-		}
-		if event.Events&hangUpEvents != 0 {
-			watcher.isHungUp.Store(true)
-		}
-		if loop := watcher.loop; !watcher.isPending {
-			watcher.isPending = true
-			loop.pending.watchers = append(loop.pending.watchers, watcher)
-			loop.scheduleLocked(now, watcher.slack)
+		if found, isWatched := g.watchers.Load(watcherKey{event.Fd, event.Pad}); isWatched {
+			watcher := found.(*Watcher)
+			if event.Events&hangUpEvents != 0 {
+				watcher.isHungUp.Store(true)
+			}
+			w.requests = append(w.requests, watcher.loop.addEvent(watcher))
 		}
 	}
+	g.mutex.Lock()
+	g.pollTime = max(g.pollTime, w.now)
+	for _, request := range w.requests {
+		g.scheduleLocked(request, w.now)
+	}
+	w.requests = clearSlice(w.requests)
 }

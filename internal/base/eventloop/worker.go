@@ -39,10 +39,14 @@ type worker struct {
 	// Other workers read the fields above while this one writes those below.
 	_       syscpu.CacheLinePad
 	spinner cpu.Spinner
+	// index is the number of workers that existed at its creation.
+	index int
 	// now is the latest reading of the monotonic clock.
 	now    time.Duration
 	turn   turnState
 	events eventBuffer
+	// requests is the memory of dispatchAndLock.
+	requests []turnRequest
 }
 
 func (w *worker) isInTurn() bool { return w.state == inSmallTurn || w.state == inBulkTurn }
@@ -77,19 +81,18 @@ func (w *worker) runStep() {
 		g.retireWorker(w)
 		return
 	}
-	g.timers.pending.postExpired(w.now)
+	for g.timers.pending.getEarliest() <= w.now {
+		g.scheduleLocked(g.timers.pending.popExpired(), w.now)
+	}
 	if g.ready.isPollDue(g.pollTime, w.now) {
 		w.spinUntil(0)
 	}
-	loop := g.ready.take(w, w.now)
-	if loop != nil {
-		w.runTurn(loop)
+	if !g.ready.isEmpty() {
+		w.runTurn(g.ready.pop(w))
 		return
 	}
 	spinDeadline := g.policy.getSpinDeadline(slices.Index(g.workers, w))
 	switch {
-	case !g.ready.isEmpty():
-		w.spinUntil(g.ready.loops[0].readyTime + handOverDelay)
 	case w.now < spinDeadline && !g.isClosed:
 		w.spinUntil(spinDeadline)
 	case g.isClosed || g.canRetire(w):
@@ -100,46 +103,44 @@ func (w *worker) runStep() {
 	}
 }
 
-func (w *worker) runTurn(loop *Loop) {
-	g := w.group
-	if loop.avoidsWorkersLocked() {
-		w.offloadTurn(loop)
+func (w *worker) runTurn(request turnRequest) {
+	g, loop := w.group, request.loop
+	if request.background.avoidsWorkersLocked() {
+		w.offloadTurn(request.background)
 		return
 	}
-	isBackground := loop.slack > backgroundSlack
-	loop.beginTurnLocked(&w.turn, w.now)
 	added := g.recordTurnStart(w)
 	g.mutex.Unlock()
 	added.wake()
 
+	loop.beginTurn(w, &w.turn, w.now)
 	loop.runTurn()
+	expectsInput, hasFinalCalls := loop.expectsInput, len(w.turn.finalCalls) > 0
+	next := loop.endTurn()
+	if hasFinalCalls {
+		g.schedule(next)
+		next = turnRequest{}
+		w.turn.runFinalCalls()
+	}
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
-	expectsInput := loop.expectsInput
-	loop.endTurnLocked(w.now)
-	if len(w.turn.finalCalls) > 0 {
-		mustInterrupt := w.state == detached && !g.ready.isEmpty() && g.claimInterrupt()
-		g.mutex.Unlock()
-		if mustInterrupt {
-			g.poller.interrupt()
-		}
-		w.turn.runFinalCalls()
-		w.now = readMonotonic()
-		g.mutex.Lock()
-	}
+	g.scheduleLocked(next, w.now)
 	if w.state == detached {
 		w.rejoinWorkers()
 		return
 	}
 	duration := w.now - w.turnStart
-	if isBackground {
+	if request.slack > backgroundSlack {
 		duration = 0
 	}
 	g.policy.recordTurnEnd(w.now, duration, w.state == inBulkTurn)
 	g.leaveTurn(w, polling)
+	if hasFinalCalls {
+		g.policy.recordSubmission(w.now)
+	}
 	if expectsInput {
-		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now)
+		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now+standbyDuration)
 	}
 	if w.spinner.IsRescheduleDue(w.now) { // A saturated worker never spins.
 		isIdle := g.policy.isIdle()
@@ -160,11 +161,11 @@ func (w *worker) rejoinWorkers() {
 }
 
 // offloadTurn passes the turn of a background loop to its thread.
-func (w *worker) offloadTurn(loop *Loop) {
+func (w *worker) offloadTurn(thread *backgroundThread) {
 	g := w.group
-	loop.background.acceptLoopLocked()
+	thread.acceptLoopLocked()
 	g.mutex.Unlock()
-	loop.background.signal.Raise()
+	thread.signal.Raise()
 	w.now = readMonotonic()
 	g.mutex.Lock()
 }
@@ -197,8 +198,7 @@ func (w *worker) spinUntil(deadline time.Duration) {
 			yieldTime = w.now + yieldInterval
 		}
 	}
-	g.mutex.Lock()
-	g.dispatchLocked(events, w.now)
+	w.dispatchAndLock(events)
 }
 
 // sleepUntilEvent is for the only worker that is awake. Unless the node is idle, that keeps its CPU and its Go processor.
@@ -219,7 +219,6 @@ func (w *worker) sleepUntilEvent() {
 	}
 	events := g.poller.wait(&w.events, isIdle)
 	w.now = readMonotonic()
-	g.mutex.Lock()
+	w.dispatchAndLock(events)
 	g.hasSleeper = false
-	g.dispatchLocked(events, w.now)
 }

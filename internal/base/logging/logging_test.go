@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/base/logtest"
+	"twindisk/test/support/logtest"
 )
 
 // TestMain starts the goroutine of os/signal, which must not belong to a synctest bubble.

@@ -2,7 +2,6 @@
 package admin
 
 import (
-	"context"
 	"time"
 
 	"twindisk/internal/base/block"
@@ -63,8 +62,14 @@ type Status struct {
 	// ListenAddress and PeerAddress are the node's settings.
 	ListenAddress string `json:"listen_address"`
 	PeerAddress   string `json:"peer_address"`
+	// ControlAddress and RunDirectory are the node's settings.
+	ControlAddress string `json:"control_address"`
+	RunDirectory   string `json:"run_directory"`
 	// Version is that of the running daemon.
 	Version string `json:"version"`
+	// StartedAt is the daemon's start on the node's clock. UptimeSeconds does not depend on that clock.
+	StartedAt     time.Time `json:"started_at"`
+	UptimeSeconds float64   `json:"uptime_seconds"`
 	// Serving reports that this node accepts guest requests now.
 	Serving          bool `json:"serving"`
 	PeerConnected    bool `json:"peer_connected"`
@@ -106,6 +111,7 @@ type Status struct {
 	// UnacknowledgedDivergences counts the repaired and the accepted ranges that no operator has acknowledged.
 	UnacknowledgedDivergences int        `json:"unacknowledged_divergence_count"`
 	Space                     Space      `json:"space"`
+	Load                      Load       `json:"load"`
 	Counters                  Counters   `json:"counters"`
 	PoolUsedBytes             int64      `json:"pool_used_bytes"`
 	PoolSizeBytes             int64      `json:"pool_size_bytes"`
@@ -188,12 +194,22 @@ type VolumeSpec struct {
 	// Paths holds an existing file or block device for each node. An empty path
 	// stands for volumes/NAME.img in that node's data directory.
 	Paths [2]string `json:"paths"`
+	// Serial is the serial number that guests see over vhost-user. Without it, that follows from Name.
+	Serial string `json:"serial,omitzero"`
 	// IsImporting means that only the importer may use the volume, until FinishImport. Such a creation replaces an unfinished import of Name.
 	IsImporting bool `json:"is_importing,omitzero"`
 	// IfNotExists makes the creation succeed if a volume with this spec exists. It is never stored.
 	IfNotExists bool `json:"if_not_exists,omitzero"`
 	// AllowsAnyHeader lets an adopted image have the header of another format than raw. It is never stored.
 	AllowsAnyHeader bool `json:"allows_any_header,omitzero"`
+}
+
+// CheckProvisioning permits only a new, empty image in the data directory.
+func (s VolumeSpec) CheckProvisioning() error {
+	if s.Paths != [2]string{} || s.Provisioning == Adopted || s.IsImporting || s.AllowsAnyHeader {
+		return Errorf(Forbidden, "the provisioning role may not set paths, is_importing or allows_any_header, or adopt an image")
+	}
+	return nil
 }
 
 // Volume describes an existing volume.
@@ -248,51 +264,9 @@ type ScanResult struct {
 	Seconds      float64 `json:"seconds"`
 }
 
-// Service is a running node. Its methods block, and any goroutine may call them.
-// Progress callbacks may run on any goroutine and must not block.
-type Service interface {
-	GetStatus(ctx context.Context) (Status, error)
-	// CreateVolume returns once the volume is ready. An existing name is an error, unless its creation is unfinished or spec has IfNotExists.
-	CreateVolume(ctx context.Context, spec VolumeSpec, progress func(Progress)) error
-	// FinishImport lets clients use the volume with id, which was created with IsImporting.
-	FinishImport(ctx context.Context, id uint64) error
-	// ResizeVolume grows a volume to size bytes.
-	ResizeVolume(ctx context.Context, name string, size int64, progress func(Progress)) error
-	// DeleteVolume refuses an attached volume. Deleting a missing volume succeeds.
-	DeleteVolume(ctx context.Context, name string) error
-	// SetVolumeLimits changes a volume's limits on both nodes.
-	SetVolumeLimits(ctx context.Context, change LimitChange) error
-	// SetResyncMinRate gives resyncs and image checks at least rate bytes per second, or with 0 a share of the disks.
-	SetResyncMinRate(ctx context.Context, rate int64) error
-	// GetStatistics returns the counters of the volumes that this node serves, sorted by name.
-	GetStatistics(ctx context.Context) ([]VolumeStatistics, error)
-	// CreateSnapshots fixes the volumes of spec at one instant.
-	CreateSnapshots(ctx context.Context, spec SnapshotSpec) ([]Snapshot, error)
-	// DeleteSnapshots disconnects the snapshots' clients, and returns the snapshots that existed.
-	DeleteSnapshots(ctx context.Context, spec SnapshotSpec) ([]Snapshot, error)
-	// RunVerify compares the copies within scope at full speed.
-	RunVerify(ctx context.Context, scope Scope, progress func(Progress)) (ScanResult, error)
-	// ListDivergences returns the stored reports.
-	ListDivergences(ctx context.Context) ([]divergence.Report, error)
-	Repair(ctx context.Context, spec RepairSpec, progress func(Progress)) (ScanResult, error)
-	// Acknowledge ends the warnings about repaired or accepted ranges and rebuilt disks, on both nodes.
-	Acknowledge(ctx context.Context) error
-	// AttachVolume returns the name of a writable NBD export with a new token, which replaces the volume's tools.
-	AttachVolume(ctx context.Context, name string) (string, error)
-	// AllowRestore lets the next client of the volume with name be a VM whose saved state has no save IDs.
-	AllowRestore(ctx context.Context, name string) error
-	// StartVM runs on_promote for one VM on the primary, and returns the end of the hook's output.
-	StartVM(ctx context.Context, name string) (string, error)
-	// RunVMCommand returns the end of the hook's output. Either node accepts it.
-	RunVMCommand(ctx context.Context, command VMCommand) (string, error)
-	// ExpectVMStop precedes and follows `vms stop`. It ends any on_promote, and the attached VMs are then not started again.
-	ExpectVMStop(ctx context.Context) error
-	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
-	Switchover(ctx context.Context, mode SwitchoverMode) error
-	// ForcePromote makes this node the sole primary, even if it lacks acknowledged writes.
-	ForcePromote(ctx context.Context) error
-	// DiscardLocalWrites lets a node rejoin, as a resync target, after its peer's forced promotion.
-	DiscardLocalWrites(ctx context.Context) error
-	// ConfirmPair lets a primary continue that waits because it may be a copy or a backup.
-	ConfirmPair(ctx context.Context) error
+// SlowCopy names a copy for which writes have just waited much longer than for the other one.
+type SlowCopy struct {
+	Node block.NodeID `json:"node"`
+	// IsLink means that the delay arose on the link to Node, and not on its disk.
+	IsLink bool `json:"is_link,omitzero"`
 }

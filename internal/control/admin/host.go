@@ -77,7 +77,7 @@ func (s *Status) AddHosts(own Host, peer *Host, stoppedNames []string) {
 	if s.Role == Primary {
 		primary = &own
 	}
-	s.Space, s.VMs = own.Space, mergeVMs(hosts, stoppedNames)
+	s.Space, s.VMs = own.Space, mergeVMs(hosts, stoppedNames, primary != nil)
 	s.IsStartingVMs = slices.Contains(own.Hooks, "on_promote") && (primary == nil || !primary.IsPromoted || primary.IsRoleHookRunning)
 	s.addHost(s.Node, own)
 	if peer != nil {

@@ -76,3 +76,13 @@ func requireOnly(t *testing.T, phrase string, lines []string) {
 	require.Len(t, lines, 1)
 	require.Contains(t, lines[0], phrase)
 }
+
+func TestSecondaryWithoutPeerDoesNotReportVMsAsDown(t *testing.T) {
+	own := Host{VMs: []VM{{Name: "mail", State: VMDown}, {Name: "web", State: VMDown}}, PeerVMs: []string{"web"}}
+	for role, expected := range map[Role]VMState{Secondary: VMUnknown, Primary: VMDown} {
+		status := Status{Role: role}
+		status.AddHosts(own, nil, nil)
+		require.Equal(t, expected, status.FindVM("mail").State)
+		require.Equal(t, VMRunning, status.FindVM("web").State)
+	}
+}

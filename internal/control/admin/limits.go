@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 )
 
@@ -44,13 +43,13 @@ func (c LimitChange) Apply(current Limits) (Limits, error) {
 	}
 	switch {
 	case next.IOPS != 0 && next.IOPS < MinIOPS:
-		return next, fmt.Errorf("iops must be 0 (unlimited) or at least %d, got %d", MinIOPS, next.IOPS)
+		return next, Errorf(InvalidRequest, "iops must be 0 (unlimited) or at least %d, got %d", MinIOPS, next.IOPS)
 	case next.Bandwidth != 0 && next.Bandwidth < MinBandwidth:
-		return next, fmt.Errorf("bandwidth must be 0 (unlimited) or at least 1 MiB per second, got %d bytes", next.Bandwidth)
+		return next, Errorf(InvalidRequest, "bandwidth must be 0 (unlimited) or at least 1 MiB per second, got %d bytes", next.Bandwidth)
 	case next.BurstSeconds < MinBurst.Seconds() || next.BurstSeconds > MaxBurst.Seconds():
-		return next, fmt.Errorf("burst must be from %v to %v, got %g seconds", MinBurst, MaxBurst, next.BurstSeconds)
+		return next, Errorf(InvalidRequest, "burst must be from %v to %v, got %g seconds", MinBurst, MaxBurst, next.BurstSeconds)
 	case next.IsUnlimited() && c.BurstSeconds != nil:
-		return next, fmt.Errorf("burst requires an iops or bandwidth limit on volume %s", c.Name)
+		return next, Errorf(InvalidRequest, "burst requires an iops or bandwidth limit on volume %s", c.Name)
 	case next.IsUnlimited():
 		return Limits{}, nil
 	}

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 const progressInterval = 100 * time.Millisecond
 
 // ErrCancelled ends a command before its next step, so nothing further changes.
-var ErrCancelled = errors.New("the command was cancelled")
+var ErrCancelled = Errorf(Unavailable, "the command was cancelled")
 
 // Operation connects a command to its caller. Both functions run on the control loop, and may be nil.
 type Operation struct {

@@ -5,6 +5,9 @@ import "time"
 // SnapshotSeparator joins the names of a volume and its snapshot to the name of an NBD export.
 const SnapshotSeparator = "@"
 
+// DeltaSeparator joins the names of a snapshot's export and of a bitmap to the name of a delta export.
+const DeltaSeparator = ":since="
+
 // SnapshotSpec selects the snapshots called Name of Volumes.
 type SnapshotSpec struct {
 	Volumes []string `json:"volumes"`
@@ -13,6 +16,8 @@ type SnapshotSpec struct {
 	// it may delay a guest's request. They apply to a creation, and 0 selects the default.
 	SpaceBytes int64         `json:"space_bytes,omitzero"`
 	MaxDelay   time.Duration `json:"max_delay,omitzero"`
+	// Track makes a creation also start a Bitmap called Name on each volume.
+	Track bool `json:"track,omitzero"`
 }
 
 // SnapshotState says whether a snapshot can be read.
@@ -38,7 +43,22 @@ type Snapshot struct {
 	Size       int64 `json:"size"`
 	UsedBytes  int64 `json:"used_bytes"`
 	SpaceBytes int64 `json:"space_bytes"`
+	// Bitmaps has the volume's earlier bitmaps, as they were at CreationTime.
+	Bitmaps []Bitmap `json:"bitmaps,omitempty"`
+}
+
+// Bitmap describes the extents of a volume that have changed since the snapshot called Name. It outlives that snapshot.
+type Bitmap struct {
+	Volume       string    `json:"volume"`
+	Name         string    `json:"name"`
+	CreationTime time.Time `json:"creation_time"`
+	ChangedBytes int64     `json:"changed_bytes"`
 }
 
 // GetExportName returns the name of the snapshot's NBD export.
 func (s Snapshot) GetExportName() string { return s.Volume + SnapshotSeparator + s.Name }
+
+// GetDeltaExportName returns the name of the NBD export that allocates only the extents in the bitmap called since.
+func (s Snapshot) GetDeltaExportName(since string) string {
+	return s.GetExportName() + DeltaSeparator + since
+}

@@ -70,3 +70,11 @@ type VolumeStatistics struct {
 	// ThrottledTime is the total time during which a request waited because of Limits.
 	ThrottledTime time.Duration `json:"throttled_time"`
 }
+
+// Load describes the requests of a node's own clients in the last few seconds.
+type Load struct {
+	RequestsPerSecond int64 `json:"requests_per_second"`
+	BytesPerSecond    int64 `json:"bytes_per_second"`
+	// WriteP99Microseconds is 0 without writes.
+	WriteP99Microseconds int64 `json:"write_p99_microseconds"`
+}

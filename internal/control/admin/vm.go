@@ -17,7 +17,7 @@ type VMState string
 const (
 	VMRunning VMState = "running"
 	VMPaused  VMState = "paused"
-	// VMStarting has a process that has yet to use a disk, and VMWaiting has had one for several seconds.
+	// VMStarting is being started or restored. VMWaiting has had a process for several seconds, and has yet to use a disk.
 	VMStarting VMState = "starting"
 	VMWaiting  VMState = "waiting"
 	// VMMigrating is a migration's destination, or its source during the final pause.
@@ -30,10 +30,14 @@ const (
 	VMOff     VMState = "off"
 	// VMDown has no process, and no reason to stay off.
 	VMDown VMState = "down"
+	// VMUnknown replaces VMDown on a node that has no connection to a primary, where the VM may run.
+	VMUnknown VMState = "unknown"
 )
 
 // vmStates is ordered by precedence: the pair has the earlier of its nodes' states.
-var vmStates = []VMState{VMRunning, VMPaused, VMStarting, VMWaiting, VMMigrating, VMStopped, VMSaved, VMCrashed, VMOff, VMDown}
+var vmStates = []VMState{
+	VMRunning, VMPaused, VMStarting, VMWaiting, VMMigrating, VMStopped, VMSaved, VMCrashed, VMOff, VMDown, VMUnknown,
+}
 
 func (s VMState) compare(other VMState) int {
 	return cmp.Compare(slices.Index(vmStates, s), slices.Index(vmStates, other))
@@ -58,7 +62,7 @@ type VM struct {
 type VMStatus struct {
 	Name  string  `json:"name"`
 	State VMState `json:"state"`
-	// Node has the VM's process, or has had its last one. It is nil for VMStopped and VMDown.
+	// Node has the VM's process, or has had its last one. It is nil for VMStopped, VMDown and VMUnknown.
 	Node      *block.NodeID `json:"node"`
 	IsDefined bool          `json:"is_defined"`
 }
@@ -83,6 +87,16 @@ var ErrRoleHooks = errors.New("this needs hooks that print `features per-vm` on 
 type VMCommand struct {
 	Action VMAction `json:"action"`
 	Name   string   `json:"name"`
+	// Destination makes a migration safe to repeat: a VM that runs there stays.
+	Destination *block.NodeID `json:"destination,omitzero"`
+}
+
+// CheckProvisioning permits only StopVM.
+func (c VMCommand) CheckProvisioning() error {
+	if c.Action != StopVM {
+		return Errorf(Forbidden, "the provisioning role may use only the action %q, got %.40q", StopVM, c.Action)
+	}
+	return nil
 }
 
 // FindVM returns the zero VM if the host has none called name.
@@ -104,7 +118,7 @@ func (s *Status) FindVM(name string) (vm VMStatus) {
 }
 
 // mergeVMs returns the VMs of both hosts, sorted by name.
-func mergeVMs(hosts [2]*Host, stoppedNames []string) (vms []VMStatus) {
+func mergeVMs(hosts [2]*Host, stoppedNames []string, isPrimaryKnown bool) (vms []VMStatus) {
 	for index, host := range hosts {
 		for _, vm := range host.VMs {
 			merged := VMStatus{Name: vm.Name, State: vm.State, Node: new(block.NodeID(index))}
@@ -114,6 +128,9 @@ func mergeVMs(hosts [2]*Host, stoppedNames []string) (vms []VMStatus) {
 			}
 			if merged.State == VMStopped || merged.State == VMDown {
 				merged.Node = nil
+			}
+			if merged.State == VMDown && !isPrimaryKnown {
+				merged.State = VMUnknown
 			}
 			vms = append(vms, merged)
 		}
@@ -169,3 +186,16 @@ func formatVMNames(vms []VMStatus, matches func(VMStatus) bool) string {
 	}
 	return strings.Join(names, ", ")
 }
+
+// SwitchoverMode says what a switchover does with the primary's VMs.
+type SwitchoverMode string
+
+// The values of SwitchoverMode.
+const (
+	// KeepVMsIfPossible is RoleOnly if the hooks permit that, and else RestartVMs.
+	KeepVMsIfPossible SwitchoverMode = ""
+	// RoleOnly runs no hook. The former primary forwards its clients' requests.
+	RoleOnly SwitchoverMode = "role-only"
+	// RestartVMs stops the VMs, fences the remaining clients, and has the new primary start the VMs.
+	RestartVMs SwitchoverMode = "restart-vms"
+)

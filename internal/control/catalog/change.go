@@ -14,6 +14,7 @@ import (
 	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/volumestate"
 )
 
 // The methods of this file run on a serving primary. A peer that is away gets the change with the next Merge.
@@ -30,10 +31,10 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 			spec.Size = existing.Size
 		}
 		if existing.VolumeSpec != spec {
-			return existing, fmt.Errorf("volume %s exists already, %s with %d bytes", spec.Name, existing.Provisioning, existing.Size)
+			return existing, admin.Errorf(admin.AlreadyExists, "volume %s exists already, %s with %d bytes", spec.Name, existing.Provisioning, existing.Size)
 		}
 		if existing.ReadySize > 0 && !ifNotExists {
-			return existing, fmt.Errorf("volume %s exists already, and may hold data: choose another name, or pass --if-not-exists", spec.Name)
+			return existing, admin.Errorf(admin.AlreadyExists, "volume %s exists already, and may hold data: choose another name, or pass --if-not-exists", spec.Name)
 		}
 		if !c.mayBeFinishedOnPeer(existing) {
 			return existing, c.checkSpaceEverywhere(t, existing)
@@ -80,7 +81,7 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec, allowsAnyHeade
 	}
 	// A node also locks its images, but the peer may be away.
 	if err := errors.Join(c.file.With(entry).Validate(), checkUnique(c.file.Catalog, entry)); err != nil {
-		return entry, err
+		return entry, admin.Errorf(admin.InvalidRequest, "%w", err)
 	}
 	if spec.Provisioning != admin.Adopted {
 		return entry, c.checkSpaceEverywhere(t, entry)
@@ -119,18 +120,18 @@ func (c *Catalog) Resize(t *task.Task, name string, size int64) (Entry, error) {
 	previous, found := c.file.Find(name)
 	switch {
 	case !found:
-		return previous, fmt.Errorf("volume %q does not exist", name)
+		return previous, admin.Errorf(admin.NotFound, "volume %q does not exist", name)
 	case previous.IsImporting:
 		return previous, newImportError(name)
 	case size < previous.Size:
-		return previous, fmt.Errorf("volume %s has %d bytes, and cannot shrink to %d", name, previous.Size, size)
+		return previous, admin.Errorf(admin.InvalidRequest, "volume %s has %d bytes, and cannot shrink to %d", name, previous.Size, size)
 	case size > previous.Size && previous.ReadySize == 0:
 		return previous, fmt.Errorf("volume %s is not ready: repeat the command that creates it first", name)
 	}
 	entry := previous
 	entry.Size = size
 	if err := errors.Join(entry.Validate(), c.checkMayFinish(previous)); err != nil {
-		return entry, err
+		return entry, admin.Errorf(admin.InvalidRequest, "%w", err)
 	}
 	if err := c.checkSpaceEverywhere(t, entry); err != nil || entry == previous {
 		return entry, err
@@ -155,29 +156,35 @@ func (c *Catalog) MarkReady(t *task.Task, initialized Entry) error {
 	return c.updateEntry(t, previous, entry)
 }
 
-// FinishImport shows clients the imported volume with id.
-func (c *Catalog) FinishImport(t *task.Task, id uint64) error {
+// SetImporting reserves the volume with id for the importer, or shows it to all clients.
+func (c *Catalog) SetImporting(t *task.Task, id uint64, isImporting bool) error {
 	previous, found := c.file.FindByID(id)
-	if !found || previous.ReadySize < previous.Size {
+	if !found || previous.ReadySize == 0 {
 		return fmt.Errorf("the volume with ID %016x is deleted or not initialized", id)
 	}
-	if !previous.IsImporting {
+	if previous.IsImporting == isImporting {
 		return nil
 	}
 	entry := previous
-	entry.IsImporting = false
+	entry.IsImporting = isImporting
 	return c.updateEntry(t, previous, entry)
 }
 
+// IsRollingBack reports an import into a volume that guests could use before.
+func (c *Catalog) IsRollingBack(t *task.Task, entry Entry) bool {
+	volume := c.volumes[entry.ID]
+	return entry.IsImporting && volume != nil && volume.GetHistory(t).Stage == volumestate.Finished
+}
+
 func newImportError(name string) error {
-	return fmt.Errorf("the import into volume %s is unfinished: repeat it, or delete the volume", name)
+	return fmt.Errorf("the import or restore of volume %s is unfinished: repeat it, or delete the volume", name)
 }
 
 // SetLimits applies change to the limits of its volume.
 func (c *Catalog) SetLimits(t *task.Task, change admin.LimitChange) (err error) {
 	previous, found := c.file.Find(change.Name)
 	if !found {
-		return fmt.Errorf("volume %q does not exist", change.Name)
+		return admin.Errorf(admin.NotFound, "volume %q does not exist", change.Name)
 	}
 	if previous.IsImporting {
 		return newImportError(change.Name)
@@ -253,9 +260,11 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 }
 
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
+	entry, _ := c.file.FindByID(id)
+	hasHadGuests := entry.IsFinished() || c.IsRollingBack(t, entry)
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
 	tombstone := metadata.Tombstone{ID: id, Generation: generation}
-	if entry, _ := c.file.FindByID(id); entry.IsFinished() {
+	if hasHadGuests {
 		record, _ := c.Owner.GetRecord()
 		tombstone.NameDigest = metadata.DigestName(entry.Name)
 		tombstone.KeepsImage = record.IsForced && c.volumes[id] != nil && c.volumes[id].IsIncomplete()
@@ -308,7 +317,7 @@ func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
 	// The end of the connection does not prevent the change.
 	var refusal *peer.RemoteError
 	if _, err := checkSpaceProcedure.Call(t, connection, entry); errors.As(err, &refusal) {
-		return errors.New(refusal.Message)
+		return admin.Errorf(admin.NoSpace, "%s", refusal.Message)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func (c *volumeSet) converge(t *task.Task, target metadata.Catalog, isInSync boo
 	err := step.prepareVolumes(t, target, isInSync)
 	if err == nil {
 		step.next.Generation, step.next.IsMigrated = target.Generation, target.IsMigrated
-		step.next.StoppedVMs = target.StoppedVMs
+		step.next.StoppedVMs, step.next.VMs = target.StoppedVMs, target.VMs
 	}
 	if storeErr := step.storeResult(t, err == nil); storeErr != nil {
 		return errors.Join(err, storeErr, step.rollBack(t))
@@ -110,7 +110,7 @@ func (s *convergence) storeResult(t *task.Task, isComplete bool) error {
 	switch {
 	case isComplete && !s.IsTrusted():
 		return s.writeFile(t, s.next)
-	case len(s.added) > 0 || len(s.resized) > 0 || s.hasNewLimits || s.hasNewImportState:
+	case len(s.added) > 0 || len(s.resized) > 0 || s.hasNewLimits || s.hasNewImportState || len(s.next.VMs) > len(s.file.VMs):
 		return s.storeFile(t, s.next)
 	}
 	s.file, s.isStoreDue = s.next, s.isStoreDue || !s.next.Equal(s.file.Catalog)

@@ -18,11 +18,11 @@ import (
 	"twindisk/internal/control/membership"
 	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/control/peer/peertest"
 	"twindisk/internal/platform/store"
 	replicas "twindisk/internal/storage/replica"
 	"twindisk/internal/storage/volumestate"
 	"twindisk/test/simulation/world"
+	"twindisk/test/support/peertest"
 )
 
 const (

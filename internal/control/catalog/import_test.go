@@ -16,7 +16,7 @@ func (n *node) beginImport(name string) {
 
 func (n *node) finishImport(name string) error {
 	n.writeData(name)
-	return n.run(func(t *task.Task) error { return n.catalog.FinishImport(t, n.volumes[name].entry.ID) })
+	return n.run(func(t *task.Task) error { return n.catalog.SetImporting(t, n.volumes[name].entry.ID, false) })
 }
 
 func TestUnfinishedImportOfPeerDoesNotLockFinishedVolume(t *testing.T) {
@@ -59,4 +59,18 @@ func TestImportIsFinishedOnlyDurably(t *testing.T) {
 	f.b.disk.Faults.IsFull = true
 	require.Error(t, f.a.finishImport("vm"))
 	require.True(t, f.a.volumes["vm"].entry.IsImporting)
+}
+
+func (n *node) startRollback(name string) {
+	entry := n.volumes[name].entry
+	require.NoError(n, n.run(func(t *task.Task) error { return n.catalog.SetImporting(t, entry.ID, true) }))
+}
+
+func TestRollbackReachesBothCatalogs(t *testing.T) {
+	f := newFixture(t, 1)
+	f.a.beginImport("vm")
+	require.NoError(t, f.a.finishImport("vm"))
+	f.a.startRollback("vm")
+	require.True(t, f.a.volumes["vm"].entry.IsImporting)
+	require.True(t, f.b.volumes["vm"].entry.IsImporting)
 }

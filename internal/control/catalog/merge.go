@@ -95,7 +95,7 @@ func mergeCatalogs(replicas [2]replica, record membership.Record) (metadata.Cata
 	isSame := func(a, b Entry) bool { return a.ID == b.ID && a.Generation == b.Generation }
 	merged.Generation = floor
 	hasSameVolumes := slices.EqualFunc(merged.Volumes, newest.Volumes, isSame) && slices.Equal(merged.Tombstones, newest.Tombstones)
-	if !hasSameVolumes || !slices.Equal(merged.StoppedVMs, newest.StoppedVMs) {
+	if !hasSameVolumes || !merged.HasSameVMs(newest) {
 		merged.Generation = m.generation
 	}
 	return merged, nil

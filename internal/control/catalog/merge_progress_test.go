@@ -9,7 +9,7 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/control/peer/peertest"
+	"twindisk/test/support/peertest"
 )
 
 // mergingOwner has no ready connection, like a node whose Merge has not ended.

@@ -22,8 +22,17 @@ func (c *Catalog) ReopenImages(t *task.Task, mayReplace bool) (err error) {
 
 func (c *Catalog) reopenImage(t *task.Task, v *openedVolume, mayReplace bool) error {
 	check, err := c.checkImageForOpen(t, v.entry, v.image)
-	if err != nil || !check.exists || check.LookupErr != nil {
+	if err != nil || check.LookupErr != nil || !check.exists && (v.image.IsNamed || !mayReplace) {
 		return err
+	}
+	if !check.exists { // The start could not create it. The next call finds it blank.
+		return t.Offload(func() error {
+			file, err := c.Files.Open(v.image.Path, true, c.Scheduler.Executor)
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		})
 	}
 	isReplaced := !check.isRecognized() || check.isAccepted || !check.IsDevice && check.Size < v.entry.Size
 	if isReplaced && !mayReplace {

@@ -44,7 +44,7 @@ func (c *imageSet) checkSpace(t *task.Task, entry Entry) error {
 		return err
 	}
 	if usableBytes = max(0, usableBytes-promisedBytes); requiredBytes > usableBytes {
-		return fmt.Errorf("not enough space on node %s: %s volume %s needs %s in %s, which can spare %s: choose a smaller size, or --sparse for a new volume",
+		return admin.Errorf(admin.NoSpace, "not enough space on node %s: %s volume %s needs %s in %s, which can spare %s: choose a smaller size, or --sparse for a new volume",
 			c.Self, entry.Provisioning, entry.Name, humanize.IBytes(uint64(requiredBytes)), path, humanize.IBytes(uint64(usableBytes)))
 	}
 	return nil

@@ -31,6 +31,7 @@ type Volume struct {
 	Executor eventloop.Executor
 	Device   block.Device
 	Store    block.AttachmentStore
+	Bitmaps  block.BitmapStore
 }
 
 // Set is what the front ends serve. It is treated as immutable.

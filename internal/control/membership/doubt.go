@@ -39,7 +39,8 @@ func (m *Machine) getHosts(peer *Hello) (hosts [2]Host) {
 	return hosts
 }
 
-func (m *Machine) hasOutdatedHosts() bool {
+// HasOutdatedHosts reports that the primary has yet to record where the nodes of an in-sync pair run.
+func (m *Machine) HasOutdatedHosts() bool {
 	return m.IsInSync() && m.state.Record.Hosts != m.getHosts(&m.session.peerHello)
 }
 

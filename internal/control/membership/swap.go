@@ -215,7 +215,7 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 		return false
 	case m.describeDoubt(now) != "":
 		return false
-	case (m.awaitsNewTerm() || m.hasOutdatedHosts()) && m.hasPeerLease(now):
+	case (m.awaitsNewTerm() || m.HasOutdatedHosts()) && m.hasPeerLease(now):
 		return true
 	case m.IsConfirmed():
 		// A rebooted node that is listed alone acquires the lease.

@@ -57,6 +57,8 @@ type Catalog struct {
 	Tombstones []Tombstone    `json:"tombstones,omitempty"`
 	// StoppedVMs has the sorted names of the VMs that stay off by an operator's command.
 	StoppedVMs []string `json:"stopped_vms,omitempty"`
+	// VMs has the definitions of `vms define`, in the order of their creation.
+	VMs []admin.VMDefinition `json:"vms,omitempty"`
 	// IsMigrated means that the catalog descends from one of format 1, which deleted volumes without tombstones.
 	IsMigrated bool `json:"is_migrated,omitzero"`
 }
@@ -118,6 +120,9 @@ func (e CatalogEntry) Validate() error {
 	}
 	if !slices.Contains([]admin.Provisioning{admin.Thick, admin.Sparse, admin.Adopted}, e.Provisioning) {
 		return fmt.Errorf("provisioning must be thick, sparse or adopted, got %q", e.Provisioning)
+	}
+	if !serialPattern.MatchString(e.Serial) {
+		return fmt.Errorf("serial number %.60q must have at most %d letters, digits, dots, hyphens, underscores or plus signs", e.Serial, maxSerialLength)
 	}
 	for _, path := range e.Paths {
 		if path != "" && (!filepath.IsAbs(path) || e.Provisioning == admin.Sparse) {
@@ -242,8 +247,13 @@ func (c Catalog) GetNextGeneration(term uint64) Generation {
 
 // Equal reports whether the catalogs are the same.
 func (c Catalog) Equal(other Catalog) bool {
-	return c.Generation == other.Generation && c.IsMigrated == other.IsMigrated && slices.Equal(c.StoppedVMs, other.StoppedVMs) &&
+	return c.Generation == other.Generation && c.IsMigrated == other.IsMigrated && c.HasSameVMs(other) &&
 		slices.Equal(c.Volumes, other.Volumes) && slices.Equal(c.Tombstones, other.Tombstones)
+}
+
+// HasSameVMs compares StoppedVMs and VMs.
+func (c Catalog) HasSameVMs(other Catalog) bool {
+	return slices.Equal(c.StoppedVMs, other.StoppedVMs) && slices.EqualFunc(c.VMs, other.VMs, admin.VMDefinition.Equal)
 }
 
 // CatalogFile is one node's stored catalog, with what concerns only that node.

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/base/logtest"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/envelope"
+	"twindisk/test/support/logtest"
 )
 
 // textFiles holds small files as text. Reading the content "unreadable" fails with EIO.

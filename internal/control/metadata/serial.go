@@ -3,6 +3,7 @@ package metadata
 import (
 	"crypto/sha256"
 	"encoding/base32"
+	"regexp"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	// serialSeparator occurs in no volume name, and udev keeps it.
 	serialSeparator = "+"
 )
+
+var serialPattern = regexp.MustCompile(`^[A-Za-z0-9._+-]{0,20}$`)
 
 func truncateName(name string) string { return name[:min(len(name), maxSerialLength)] }
 
@@ -31,9 +34,11 @@ func (c Catalog) NeedsDigestSerial(entry CatalogEntry) bool {
 	return len(entry.Name) > maxSerialLength || len(c.ListAmbiguous(entry)) > 0
 }
 
-// GetSerial returns the serial number that guests see. It depends on no ID, so a volume that is restored under its name has it again,
-// unless a format before 4 has given it a truncated name.
+// GetSerial returns the serial number that guests see. It depends on no ID.
 func (c Catalog) GetSerial(entry CatalogEntry) string {
+	if entry.Serial != "" {
+		return entry.Serial
+	}
 	if !entry.HasDigestSerial && len(c.ListAmbiguous(entry)) == 0 {
 		return truncateName(entry.Name)
 	}

@@ -2,7 +2,6 @@ package pair
 
 import (
 	"errors"
-	"fmt"
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
@@ -53,7 +52,7 @@ func (p *Pair) awaitServingUnlessCancelled(t *task.Task, operation admin.Operati
 	case p.policy.Serve && !p.stopping:
 		return nil
 	case p.machine.GetState().Record.Term > 0 && !p.machine.IsPrimary():
-		return fmt.Errorf("node %s is the secondary: run this command on node %s", p.options.Self, p.options.Self.Peer())
+		return admin.NewNotPrimaryError(p.options.Self)
 	}
 	return errNotServing
 }

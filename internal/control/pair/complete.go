@@ -20,9 +20,14 @@ import (
 	"twindisk/internal/storage/replica"
 )
 
+// errUnprovenLog refuses a replay for which table A would wait.
+var errUnprovenLog = errors.New("nothing shows that the log is not a restored one, whose replay would undo later " +
+	"writes: start both nodes, or add --force if the metadata was not restored")
+
 // CompleteImages replaces Start and Stop. It writes the payloads that a crash has left in the log to the images, and
-// returns the number of their blocks. It needs no peer, witness or front end. The next start replays them again.
-func (p *Pair) CompleteImages(t *task.Task) (blockCount int64, err error) {
+// returns the number of their blocks. It needs no peer or front end. The next start replays them again.
+// isForced stands for the evidence of table A, as a forced promotion does. A rolled-back log is never replayed.
+func (p *Pair) CompleteImages(t *task.Task, isForced bool) (blockCount int64, err error) {
 	p.stopping = true
 	p.connector.Stop()
 	if err := p.openStore(t); err != nil {
@@ -31,11 +36,19 @@ func (p *Pair) CompleteImages(t *task.Task) (blockCount int64, err error) {
 	if err = p.catalog.OpenVolumes(t, p.isListedAlone()); err == nil && !p.catalog.IsTrusted() {
 		err = errors.New("the volume catalog is unusable: start the node, and see its status")
 	}
-	isRolledBack := p.machine.GetState().Defect == membership.Outdated
+	isProven := p.shared.Store.GetPayloadBytes() == 0 || p.proveLog(t)
+	isRolledBack := new(p.machine.GetState()).MayBeRolledBack()
+	// Each volume refuses a log that is rolled back.
+	mayReplay := isProven || isForced || isRolledBack || faultpoint.IsActive("completion-needs-no-proof")
+	if !mayReplay {
+		err = errors.Join(err, errUnprovenLog)
+	}
 	for _, v := range p.listVolumes() {
 		var count int64
 		cause := p.runOnVolume(t, v, func(t *task.Task) (err error) {
-			count, err = v.CompleteImage(t, isRolledBack)
+			if mayReplay {
+				count, err = v.CompleteImage(t, isRolledBack)
+			}
 			return err
 		})
 		if blockCount += count; cause != nil {
@@ -46,6 +59,33 @@ func (p *Pair) CompleteImages(t *task.Task) (blockCount int64, err error) {
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	return blockCount, errors.Join(err, p.shared.Store.Close(t), t.Offload(p.superblockStore.Close))
+}
+
+// proveLog reports that the log has every position that it has ever reached. Without the peer, that is known only for
+// a node that has been up to date since its boot, or that a confirmed record lists alone.
+func (p *Pair) proveLog(t *task.Task) bool {
+	if p.machine.GetReplicaState() == membership.UpToDate {
+		return true
+	}
+	if p.options.Witness == nil {
+		return false
+	}
+	var snapshot membership.Snapshot
+	err := t.Offload(func() (err error) {
+		if snapshot, err = p.options.Witness.Read(); err != nil { // Only a repeated call waits for a slow witness.
+			snapshot, err = p.options.Witness.Read()
+		}
+		return err
+	})
+	if err != nil {
+		p.logger.Warn("cannot ask the witness whether the metadata was restored", "error", err)
+		return false
+	}
+	if !faultpoint.IsActive("completion-ignores-witness") {
+		p.checkPublishedPosition(&snapshot)
+		p.machine.ObserveWitness(snapshot, nil, p.Now())
+	}
+	return p.machine.IsConfirmed() && p.isListedAlone() && p.machine.GetState().Defect == membership.NoDefect
 }
 
 // completeUnlistedImages precedes the start of the log, which retires the payloads of the volumes that the catalog has lost.

@@ -43,7 +43,7 @@ func (p *Pair) listExports() (exports []export.Volume) {
 				Limits: v.entry.Limits, IsImporting: v.entry.IsImporting, Serial: p.catalog.GetSerial(v.entry),
 			}
 			exports = append(exports,
-				export.Volume{Description: description, Executor: v.Executor, Device: v.Volume, Store: v.Volume})
+				export.Volume{Description: description, Executor: v.Executor, Device: v.Volume, Store: v.Volume, Bitmaps: v.Volume})
 		}
 	}
 	return exports

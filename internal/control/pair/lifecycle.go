@@ -50,7 +50,7 @@ func (p *Pair) Start(t *task.Task) error {
 	p.lastTick = p.Now()
 	p.connector.Start()
 	for _, background := range []func(*task.Task){
-		p.runCheckpoints, p.runHousekeeping, p.runRetries, p.runDeferredComparisons, p.runOutdatedResyncs,
+		p.runCheckpoints, p.runHousekeeping, p.runProbes, p.runRetries, p.runDeferredComparisons, p.runOutdatedResyncs,
 		p.runCheckpointPublisher,
 	} {
 		p.Go(background)
@@ -166,6 +166,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	if p.machine.MayWithdrawSentSwap() {
 		p.waitFor(t, membership.RefusalTimeout, func() bool { return !p.machine.MayWithdrawSentSwap() })
 	}
+	_ = p.StopProbe(t) // It cannot fail.
 	p.stopping = true
 	p.connector.Stop()
 	p.isCancelled.Store(true)

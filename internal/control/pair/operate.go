@@ -19,9 +19,9 @@ const (
 	confirmationTimeout = time.Second
 )
 
-var errStarting = errors.New("this node is still starting: see `twindisk status`")
+var errStarting = admin.Errorf(admin.Unavailable, "this node is still starting: see `twindisk status`")
 
-var errNotServing = errors.New("this node is not serving: see `twindisk status`")
+var errNotServing = admin.Errorf(admin.Unavailable, "this node is not serving: see `twindisk status`")
 
 // watchOperation reports the progress of statistics until stop. Any goroutine may call isCancelled.
 func (p *Pair) watchOperation(operation admin.Operation, statistics *scan.Statistics, totalBytes int64) (isCancelled func() bool, stop func()) {
@@ -50,7 +50,7 @@ func (p *Pair) ExchangeRoles(t *task.Task, mode admin.SwitchoverMode, operation 
 	}
 	s, before := p.session, p.machine.GetState().Record
 	if !p.machine.IsInSync() || !p.canRecordHandover(s) || p.isSwitching {
-		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
+		return admin.Errorf(admin.Unavailable, "a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
 	var hasBegun bool
 	err := operation.Err()
@@ -101,8 +101,10 @@ func (p *Pair) handOver(
 	if err := p.checkpoint(t, s, allVolumes); err != nil {
 		return false, err
 	}
-	// The swap would otherwise wait for this after the connection has ended.
-	p.waitFor(t, 2*membership.PeerLeaseDuration, func() bool { return p.machine.HasPeerLeaseExpired(p.Now()) })
+	// The swap would otherwise wait for the lease after the connection has ended, or be voided by the one for the hosts.
+	p.waitFor(t, 2*membership.PeerLeaseDuration, func() bool {
+		return p.machine.HasPeerLeaseExpired(p.Now()) && !p.machine.HasOutdatedHosts()
+	})
 	if err := operation.Err(); err != nil {
 		return false, err
 	}

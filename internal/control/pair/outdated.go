@@ -105,7 +105,7 @@ func (p *Pair) describeOutdated(v *volume) string {
 	case !v.IsOutdated():
 		cause = fmt.Sprintf("node %s's image has failed: see that node's status, and check the disk", self.Peer())
 	case v.IsOffline():
-		cause = fmt.Sprintf("this node cannot open its image (%v): correct that", v.offlineCause)
+		cause = fmt.Sprintf("this node cannot open its image (%v): correct that, or restart this node", v.offlineCause)
 	case failure != nil && replication.IsNoSpace(failure):
 		cause = fmt.Sprintf("this node's disk is full (%s): free space or grow it", v.imagePath)
 	case failure != nil:

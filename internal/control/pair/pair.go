@@ -27,6 +27,7 @@ import (
 	"twindisk/internal/control/peer"
 	"twindisk/internal/control/verify"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/lag"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/mirror/scan"
 	"twindisk/internal/platform/store"
@@ -181,6 +182,7 @@ type Pair struct {
 	reporter     *verify.Reporter
 	verifier     *verify.Scheduler
 	imageChecker *verify.ImageChecker
+	probe        probeState
 	scanPacer    *scan.Pacer
 	resync       resyncProgress
 	comparison   comparison
@@ -189,7 +191,6 @@ type Pair struct {
 // New returns a pair that does nothing until Start.
 func New(options Options) *Pair {
 	metadataErrors := metadata.NewErrorCounter(options.Files, options.MetadataDirectory)
-	options.Files = metadataErrors
 	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger, metadataErrors: metadataErrors}
 	p.loops = newLoops(options.NewExecutor, cmp.Or(options.LaneCount, replication.LaneCount))
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
@@ -199,8 +200,8 @@ func New(options Options) *Pair {
 		Logger:             options.Logger, WallClock: options.WallClock,
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
-		HasUndecidedReport: func(volume string, offset, length int64) bool {
-			return p.reporter.HasUndecidedReport(volume, offset, length)
+		ListUndecidedReports: func(volume string, offset, length int64) []divergence.Report {
+			return p.reporter.ListUndecidedReports(volume, offset, length)
 		},
 		HasAcceptedLoss: func(volume string, offset, length int64) bool {
 			return p.reporter.HasAcceptedLoss(volume, offset, length)
@@ -212,6 +213,7 @@ func New(options Options) *Pair {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
 		},
 	}
+	p.options.Files = &lag.Handicap{FileSystem: metadataErrors, IsActive: &p.shared.IsHandicapped}
 	p.scanPacer = scan.NewPacer(&p.shared.GuestLatency)
 	p.connector = p.newConnector()
 	p.catalog = p.newCatalog()
@@ -301,7 +303,7 @@ func (p *Pair) step() {
 
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
-	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused || p.slowCopy.probeDeadline != 0, RequiresPeer: p.options.RequiresPeer}
+	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
 	policy.PublishesFlushes = policy.IsSoleAuthority && p.machine.GetState().Record.Degraded && !p.options.HasLocalDegradedFlush
 	policy.Serve = policy.Serve && p.log.isStarted && p.catalog.IsTrusted()
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {

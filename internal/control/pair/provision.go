@@ -20,7 +20,7 @@ const initializeStep = 8 << 20
 // growthWatchInterval bounds the delay with which the check of a growth notices a cancellation or a stop.
 const growthWatchInterval = 50 * time.Millisecond
 
-var errStateChanged = errors.New("the pair changed its state meanwhile, so repeat the command")
+var errStateChanged = admin.Errorf(admin.Unavailable, "the pair changed its state meanwhile, so repeat the command")
 
 // CreateVolume creates a volume on both nodes, and returns once guests can use it.
 // Repeating it finishes an interrupted creation.
@@ -28,7 +28,8 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 	var entry catalog.Entry
 	err := p.changeCatalog(t, operation, func() (err error) {
 		// An import skips zeros, so it needs a new volume.
-		if existing, _ := p.catalog.Find(spec.Name); spec.IsImporting && existing.IsImporting {
+		existing, _ := p.catalog.Find(spec.Name)
+		if spec.IsImporting && existing.IsImporting && !p.catalog.IsRollingBack(t, existing) {
 			if _, err = p.deleteVolumeLocked(t, spec.Name); err != nil {
 				return err
 			}
@@ -46,9 +47,21 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 	return err
 }
 
+// StartRollback reserves the volume with id, which no client may be using, for the importer until FinishImport.
+func (p *Pair) StartRollback(t *task.Task, id uint64, operation admin.Operation) error {
+	return p.changeCatalog(t, operation, func() error {
+		if v := p.findVolume(id); v != nil {
+			if err := p.exporter.RemoveVolume(t, v.entry.Name); err != nil {
+				return err
+			}
+		}
+		return p.catalog.SetImporting(t, id, true)
+	})
+}
+
 // FinishImport returns once clients can use the volume with id.
 func (p *Pair) FinishImport(t *task.Task, id uint64, operation admin.Operation) error {
-	if err := p.changeCatalog(t, operation, func() error { return p.catalog.FinishImport(t, id) }); err != nil {
+	if err := p.changeCatalog(t, operation, func() error { return p.catalog.SetImporting(t, id, false) }); err != nil {
 		return err
 	}
 	if v := p.findVolume(id); v == nil || v.entry.IsImporting {
@@ -156,7 +169,7 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation adm
 		return newLostOriginError(entry)
 	}
 	if v.isInitializing {
-		return fmt.Errorf("another command is initializing volume %s", name)
+		return admin.Errorf(admin.Unavailable, "another command is initializing volume %s", name)
 	}
 	v.isInitializing = true
 	defer func() { v.isInitializing, v.isMirroring = false, false }()

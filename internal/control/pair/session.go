@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/control/peer"
+	"twindisk/internal/mirror/lag"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/platform/transport"
 )
@@ -88,6 +89,11 @@ func (o connectionOwner) GetHealth() peer.Health {
 	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
 	health.DiskFault, health.DeferredVolumeCount = o.pair.faults.getDiskFault(), o.pair.countDeferredVolumes()
 	health.DiskDelay, health.RoleReturn = o.pair.faults.diskStall.OldestAge, o.pair.describeRoleReturn()
+	health.RequestsHandicap = o.pair.slowCopy.needsHandicap(lag.Remote, o.pair.Now())
+	health.IsHandicapped = o.pair.shared.IsHandicapped.Load()
+	for _, v := range o.pair.volumes {
+		health.DiskQueueLength += v.CountAppliedWrites()
+	}
 	health.UnlinkedImage = o.pair.findUnlinkedImage()
 	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
 		health.CertificateExpiry = getExpiry()

@@ -25,8 +25,8 @@ const (
 type slowCopy struct {
 	detector    lag.Detector
 	isMeasuring bool
-	// probeDeadline, unless it is 0, ends the time for which new requests are held.
-	probeDeadline time.Duration
+	// handicapDeadlines ends the time for which each copy needs a lag.Handicap.
+	handicapDeadlines [2]time.Duration
 	// behind has been so at behindAt, by delay. isLink means that its disk was not.
 	behind          admin.SlowCopy
 	behindAt, delay time.Duration
@@ -34,16 +34,18 @@ type slowCopy struct {
 	rejoinAt, rejoinDelay time.Duration
 }
 
+func (c *slowCopy) needsHandicap(target lag.Copy, now time.Duration) bool {
+	return now < c.handicapDeadlines[target]
+}
+
 // watchCopies runs at each tick. It costs the volumes nothing unless an operation is old.
 func (p *Pair) watchCopies(now, peerDelay time.Duration) {
 	c, s := &p.slowCopy, p.session
 	isExcluded := !p.machine.IsPrimary() && p.machine.GetState().Record.Degraded
 	p.connector.IsPaused = p.policy.Serve && now < c.rejoinAt || isExcluded && p.faults.diskStall.Duration > c.detector.Limit
-	if now > c.probeDeadline {
-		c.probeDeadline = 0
-	}
+	p.shared.IsHandicapped.Store(s != nil && (c.needsHandicap(lag.Local, now) || s.GetPeerHealth().RequestsHandicap))
 	if !p.machine.IsPrimary() || s == nil || !s.IsReady() {
-		c.detector, c.probeDeadline = lag.Detector{Limit: p.options.DiskTimeout / lagLimitDivisor}, 0
+		c.detector = lag.Detector{Limit: p.options.DiskTimeout / lagLimitDivisor}
 		return
 	}
 	// A read of a slow sector is no reason to move the role. A loop that is blocked in the kernel does not answer.
@@ -82,27 +84,26 @@ func (p *Pair) applySample(s *session, sample lag.Sample, requestedAt time.Durat
 		return
 	}
 	own, reported, minStall := p.faults.diskStall, s.GetPeerHealth(), c.detector.Limit/2
-	sample.IsProgressing = [2]bool{own.Duration < minStall, reported.DiskStall < minStall}
-	sample.DiskDelays = [2]time.Duration{own.OldestAge, reported.DiskDelay}
+	sample.Disks = [2]lag.Disk{
+		{Delay: own.OldestAge, IsProgressing: own.Duration < minStall, IsHandicapped: p.shared.IsHandicapped.Load()},
+		{Delay: reported.DiskDelay, IsProgressing: reported.DiskStall < minStall, IsHandicapped: reported.IsHandicapped},
+	}
+	sample.RemoteQueueLength = reported.DiskQueueLength
 	finding, behind := c.detector.Observe(now, sample)
-	if finding == lag.Even {
-		if c.probeDeadline != 0 && !c.detector.HasBacklog() {
-			c.probeDeadline = 0
-			p.step()
-		}
+	if c.handicapDeadlines = [2]time.Duration{}; finding == lag.Even {
 		return
 	}
 	c.behind, c.behindAt, c.delay = admin.SlowCopy{Node: p.options.Self}, now, sample.Backlogs[behind].Age
 	if behind == lag.Remote {
-		c.behind = admin.SlowCopy{Node: p.options.Self.Peer(), IsLink: !s.GetPeerHealth().IsDiskBusy}
+		c.behind = admin.SlowCopy{Node: p.options.Self.Peer(), IsLink: !c.detector.IsDiskDelayed(now)}
 	}
 	if finding == lag.Hung && !p.machine.IsInSync() { // It has answered for long enough to connect.
 		finding = lag.Slow
 	}
 	switch {
 	case finding == lag.Behind || !p.mayDropCopy(s, behind, finding):
-	case finding == lag.NeedsProbe:
-		c.probeDeadline = now + 2*p.options.DiskTimeout
+	case finding == lag.NeedsTrial:
+		c.handicapDeadlines[behind.GetOther()] = now + c.detector.Limit/2
 	case behind == lag.Local && finding == lag.Hung:
 		p.resign(peer.DiskStalled)
 	case behind == lag.Local:
@@ -179,5 +180,5 @@ func (p *Pair) addSlowCopy(status *admin.Status) {
 	}
 	status.SlowCopy = new(c.behind)
 	status.Warnings = append(status.Warnings, fmt.Sprintf(
-		"writes wait %v for %s, which is over five times as long as for the other copy: check it and its load", c.delay.Round(100*time.Millisecond), part))
+		"writes wait %v for %s, which is over five times as long as for the other copy: check it and its load", c.delay.Round(10*time.Millisecond), part))
 }

@@ -9,7 +9,7 @@ import (
 	"twindisk/internal/control/peer"
 )
 
-// This file stores which VMs stay off, and carries the commands for one VM to the peer.
+// This file stores the VMs' definitions and which stay off, and carries the commands for one VM to the peer.
 
 // vmReply carries the peer's Host, so that the caller's status shows the command's effect at once.
 type vmReply struct {
@@ -50,6 +50,12 @@ func (p *Pair) RunVMCommandOnPeer(t *task.Task, command admin.VMCommand) (string
 	return reply.Output, err
 }
 
+// GetVolumeID returns 0 if the catalog has no volume called name.
+func (p *Pair) GetVolumeID(name string) uint64 {
+	entry, _ := p.catalog.Find(name)
+	return entry.ID
+}
+
 // ListStoppedVMs returns the sorted names of the VMs that must not be started. The caller must not change them.
 func (p *Pair) ListStoppedVMs() []string { return p.catalog.ListStoppedVMs() }
 
@@ -57,6 +63,24 @@ func (p *Pair) ListStoppedVMs() []string { return p.catalog.ListStoppedVMs() }
 func (p *Pair) SetVMStopped(t *task.Task, name string, isStopped bool, operation admin.Operation) error {
 	err := p.changeCatalog(t, operation, func() error { return p.catalog.SetVMStopped(t, name, isStopped) })
 	if err == nil && slices.Contains(p.ListStoppedVMs(), name) != isStopped {
+		return errStateChanged
+	}
+	return err
+}
+
+// ListVMDefinitions returns the stored definitions, which the caller must not change.
+// They are current only on a node that serves or has merged its catalog: a new disk, for example, has none.
+func (p *Pair) ListVMDefinitions() (definitions []admin.VMDefinition, isCurrent bool) {
+	if p.policy.Serve || p.session != nil && p.session.IsReady() {
+		return p.catalog.ListVMDefinitions(), true
+	}
+	return nil, false
+}
+
+// SetVMDefinition stores definition on every listed node, or with nil removes that of the VM called name.
+func (p *Pair) SetVMDefinition(t *task.Task, name string, definition *admin.VMDefinition, operation admin.Operation) error {
+	err := p.changeCatalog(t, operation, func() error { return p.catalog.SetVMDefinition(t, name, definition) })
+	if err == nil && (p.catalog.FindVMDefinition(name) == nil) != (definition == nil) {
 		return errStateChanged
 	}
 	return err

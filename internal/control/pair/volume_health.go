@@ -65,7 +65,7 @@ func (p *Pair) reopenImages(t *task.Task) {
 	if p.stopping {
 		return
 	}
-	if err := p.catalog.ReopenImages(t, !p.machine.IsPrimary()); err != nil {
+	if err := p.catalog.ReopenImages(t, !p.machine.IsPrimary() || p.machine.IsInSync()); err != nil {
 		p.logger.Warn("cannot open the image of an offline volume", "error", err)
 	}
 	p.step()

@@ -71,6 +71,11 @@ type Health struct {
 	IsDiskBusy bool          `json:"is_disk_busy,omitzero"`
 	// DiskDelay is the age of that disk's oldest operation.
 	DiskDelay time.Duration `json:"disk_delay,omitzero"`
+	// DiskQueueLength counts the primary's writes that wait for that disk.
+	DiskQueueLength int `json:"disk_queue_length,omitzero"`
+	// RequestsHandicap asks the receiver to activate its lag.Handicap, and IsHandicapped describes the sender's.
+	RequestsHandicap bool `json:"requests_handicap,omitzero"`
+	IsHandicapped    bool `json:"is_handicapped,omitzero"`
 	// RoleReturn is not zero if either node waits to get the role back.
 	RoleReturn RoleReturn `json:"role_return,omitzero"`
 	// DiskFault repeats the reason of an earlier Disconnect until the sender is in sync again, because the end of a link may have overtaken that.

@@ -11,9 +11,9 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/control/peer/peertest"
 	"twindisk/internal/platform/transport"
 	"twindisk/test/simulation/world"
+	"twindisk/test/support/peertest"
 )
 
 const seedCount = 20

@@ -10,8 +10,8 @@ import (
 
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/control/peer/peertest"
 	"twindisk/test/simulation/world"
+	"twindisk/test/support/peertest"
 )
 
 type document struct {

@@ -240,7 +240,7 @@ func resolveScope(volumes []Volume, scope admin.Scope) (parts []comparison, tota
 		parts, totalBytes = append(parts, comparison{volume: volume, spec: scan.Spec{Blocks: blocks}}), totalBytes+blocks.Count*block.Size
 	}
 	if scope.Volume != "" && len(parts) == 0 {
-		return nil, 0, fmt.Errorf("volume %q does not exist, or is not ready", scope.Volume)
+		return nil, 0, admin.Errorf(admin.NotFound, "volume %q does not exist, or is not ready", scope.Volume)
 	}
 	return parts, totalBytes, nil
 }

@@ -15,11 +15,11 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/peer"
-	"twindisk/internal/control/peer/peertest"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/scan"
 	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
+	"twindisk/test/support/peertest"
 )
 
 const (

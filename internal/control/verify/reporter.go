@@ -119,9 +119,9 @@ func (r *Reporter) GetQuarantine() *divergence.Quarantine { return r.quarantine 
 // ListReports returns the stored reports. Any goroutine may call it.
 func (r *Reporter) ListReports() []divergence.Report { return r.log.List() }
 
-// HasUndecidedReport reports that divergence.Log.ListUndecided finds a report. Any goroutine may call it.
-func (r *Reporter) HasUndecidedReport(volume string, offset, length int64) bool {
-	return len(r.log.ListUndecided(volume, offset, length)) > 0
+// ListUndecidedReports is divergence.Log.ListUndecided. Any goroutine may call it.
+func (r *Reporter) ListUndecidedReports(volume string, offset, length int64) []divergence.Report {
+	return r.log.ListUndecided(volume, offset, length)
 }
 
 // HasAcceptedLoss is divergence.Log.HasAcceptedLoss.

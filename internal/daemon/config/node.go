@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,7 +46,7 @@ type Polling string
 // The values of Polling. journal/design/flat-worker.md has their measurements.
 const (
 	BalancedPolling Polling = "balanced"
-	// LowestLatencyPolling shortens the p99 by a quarter to a half, for up to one more core on each node. It suits a host with cores to spare.
+	// LowestLatencyPolling shortens the p99 by a quarter to a half, for one or two more cores on each node. It suits a host with cores to spare.
 	LowestLatencyPolling Polling = "lowest-latency"
 	// NoPolling saves up to half a core on each node, and about doubles the p99. It suits a host whose guests need every core.
 	NoPolling Polling = "off"
@@ -128,11 +130,15 @@ type Node struct {
 	OnQuorum []string `toml:"on_quorum,omitempty"`
 	// OnDivergence receives each report of a divergence.
 	OnDivergence []string `toml:"on_divergence,omitempty"`
+	// VMDirectory is the directory of the hooks' definitions. With it, `vms define` writes there, from the files in its templates/.
+	VMDirectory string `toml:"vm_directory,omitempty"`
 	// HookTimeout is the timeout of one run of a hook.
 	HookTimeout time.Duration `toml:"hook_timeout,omitzero"`
 	// HookRetries is how often a failed run is repeated.
 	HookRetries int `toml:"hook_retries"` // It is always encoded, since 0 is not its default.
 
+	// ControlAddress is HOST:PORT for the control API over mutual TLS. Without it, only the local socket accepts commands.
+	ControlAddress string `toml:"control_address,omitempty"`
 	// MetricsAddress is HOST:PORT for Prometheus. Any but a loopback address requires mutual TLS.
 	MetricsAddress string `toml:"metrics_address,omitempty"`
 	// LogLevel is "debug", "info", "warn" or "error".
@@ -175,7 +181,7 @@ func LoadNode(path string) (*Node, error) {
 }
 
 func (n *Node) resolvePaths(directory string) {
-	resolve(directory, &n.DataDirectory, &n.RunDirectory, &n.SnapshotDirectory, &n.LogDirectory)
+	resolve(directory, &n.DataDirectory, &n.RunDirectory, &n.SnapshotDirectory, &n.LogDirectory, &n.VMDirectory)
 	resolveFiles(directory, &n.TLS)
 	if n.Witness.TLS == (pki.Files{}) {
 		n.Witness.TLS = n.TLS
@@ -211,11 +217,9 @@ func (n *Node) Validate() error {
 		checkDuration("verify_period", n.VerifyPeriod, time.Second, ""),
 		checkDuration("hook_timeout", n.HookTimeout, 10*time.Millisecond, ""),
 		checkSize("buffer_pool_size", n.BufferPoolSize, 4*units.MiB),
-		checkHook("on_promote", n.OnPromote),
-		checkHook("on_demote", n.OnDemote),
-		checkHook("on_check", n.OnCheck),
-		checkHook("on_quorum", n.OnQuorum),
-		checkHook("on_divergence", n.OnDivergence),
+		checkChoice("degraded_writes", n.DegradedWrites, AllowDegradedWrites, RefuseDegradedWrites),
+		checkChoice("degraded_flush", n.DegradedFlush, WitnessDegradedFlush, LocalDegradedFlush),
+		checkChoice("polling", n.Polling, BalancedPolling, LowestLatencyPolling, NoPolling),
 		checkFiles("tls", n.TLS),
 		validateWitnessClient(n.Witness),
 	}
@@ -226,14 +230,10 @@ func (n *Node) Validate() error {
 	if n.ListenAddress == n.PeerAddress {
 		problems = append(problems, fmt.Errorf("peer_address must differ from listen_address %q", n.ListenAddress))
 	}
-	if n.DegradedWrites != AllowDegradedWrites && n.DegradedWrites != RefuseDegradedWrites {
-		problems = append(problems, fmt.Errorf(`degraded_writes must be "allow" or "refuse", got %q`, n.DegradedWrites))
-	}
-	if n.DegradedFlush != WitnessDegradedFlush && n.DegradedFlush != LocalDegradedFlush {
-		problems = append(problems, fmt.Errorf(`degraded_flush must be "witness" or "local", got %q`, n.DegradedFlush))
-	}
-	if n.Polling != BalancedPolling && n.Polling != LowestLatencyPolling && n.Polling != NoPolling {
-		problems = append(problems, fmt.Errorf(`polling must be "balanced", "lowest-latency" or "off", got %q`, n.Polling))
+	for _, key := range slices.Sorted(maps.Keys(n.ListHooks())) {
+		if arguments := n.ListHooks()[key]; len(arguments) > 0 && arguments[0] == "" {
+			problems = append(problems, fmt.Errorf("%s must start with a program name", key))
+		}
 	}
 	if n.ChecksumCacheSize != 0 {
 		problems = append(problems, checkSize("checksum_cache_size", n.ChecksumCacheSize, units.MiB))
@@ -247,6 +247,9 @@ func (n *Node) Validate() error {
 	}
 	if n.HookRetries < 0 {
 		problems = append(problems, fmt.Errorf("hook_retries must not be negative, got %d", n.HookRetries))
+	}
+	if n.ControlAddress != "" {
+		problems = append(problems, checkAddress("control_address", n.ControlAddress, true))
 	}
 	if n.MetricsAddress != "" {
 		problems = append(problems, checkAddress("metrics_address", n.MetricsAddress, true))
@@ -341,9 +344,9 @@ func checkSize(key string, value, minimum Size) error {
 	return nil
 }
 
-func checkHook(key string, arguments []string) error {
-	if len(arguments) > 0 && arguments[0] == "" {
-		return fmt.Errorf("%s must start with a program name", key)
+func checkChoice[Value ~string](key string, value Value, choices ...Value) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("%s must be one of %q, got %q", key, choices, value)
 	}
 	return nil
 }

@@ -20,21 +20,30 @@ func ParseSize(text string) (int64, error) {
 	return size, nil
 }
 
-// Size is a number of bytes, written as ParseSize reads it.
+// Size is a number of bytes in a file or in a flag, written as ParseSize reads it.
 type Size int64
 
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Size) UnmarshalText(text []byte) error {
-	size, err := ParseSize(string(text))
+// Set implements pflag.Value.
+func (s *Size) Set(text string) error {
+	size, err := ParseSize(text)
 	*s = Size(size)
 	return err
 }
 
-// MarshalText writes the size with a unit if that is exact, and otherwise in bytes.
-func (s Size) MarshalText() ([]byte, error) {
+// Type implements pflag.Value.
+func (Size) Type() string { return "SIZE" }
+
+// String has a unit if that is exact, and is otherwise in bytes.
+func (s Size) String() string {
 	text := units.BytesSize(float64(s))
-	if size, err := ParseSize(text); err != nil || size != int64(s) {
-		text = strconv.FormatInt(int64(s), 10)
+	if size, err := ParseSize(text); err != nil || size != int64(s) || s == 0 {
+		return strconv.FormatInt(int64(s), 10)
 	}
-	return []byte(text), nil
+	return text
 }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }

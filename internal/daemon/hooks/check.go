@@ -1,6 +1,7 @@
 package hooks
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/control/admin"
 )
 
@@ -23,8 +25,8 @@ const (
 )
 
 var statesByWord = map[string]admin.VMState{
-	"running": admin.VMRunning, "paused": admin.VMPaused, "waiting": admin.VMStarting, "migrating": admin.VMMigrating,
-	"off": admin.VMOff, "saved": admin.VMSaved, "crashed": admin.VMCrashed, "stopped": admin.VMDown,
+	"running": admin.VMRunning, "paused": admin.VMPaused, "starting": admin.VMStarting, "waiting": admin.VMWaiting,
+	"migrating": admin.VMMigrating, "off": admin.VMOff, "saved": admin.VMSaved, "crashed": admin.VMCrashed, "stopped": admin.VMDown,
 }
 
 // Check is the result of one run of on_check.
@@ -95,10 +97,7 @@ func (r *Runner) WaitForCheck(ctx context.Context) Check {
 
 // waitForNextCheck takes and returns the number of requested checks that are yet to begin.
 func (r *Runner) waitForNextCheck(remainingCount int) int {
-	select {
-	case <-time.After(requestedCheckInterval):
-	case <-r.ctx.Done():
-	}
+	delay.Sleep(r.ctx, requestedCheckInterval)
 	if remainingCount > 0 && len(r.checks.requests) == 0 {
 		return remainingCount - 1
 	}
@@ -128,17 +127,16 @@ func (r *Runner) runCheck(offState OffState) Check {
 	return check
 }
 
-// markWaitingVMs takes and returns the time since which each VM has been starting.
+// markWaitingVMs takes and returns the time since which each VM has been waiting. At first it counts as starting.
 func markWaitingVMs(vms []admin.VM, startTimes map[string]time.Time) map[string]time.Time {
 	next := map[string]time.Time{}
 	for index, vm := range vms {
-		if vm.State != admin.VMStarting {
+		if vm.State != admin.VMWaiting {
 			continue
 		}
-		if next[vm.Name] = startTimes[vm.Name]; next[vm.Name].IsZero() {
-			next[vm.Name] = time.Now()
-		} else if time.Since(next[vm.Name]) >= maxStartDuration {
-			vms[index].State = admin.VMWaiting
+		next[vm.Name] = cmp.Or(startTimes[vm.Name], time.Now())
+		if time.Since(next[vm.Name]) < maxStartDuration {
+			vms[index].State = admin.VMStarting
 		}
 	}
 	return next

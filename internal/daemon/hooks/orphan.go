@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"twindisk/internal/serve/attachment"
 )
 
 // This file ends the role hook that a crashed daemon has left running.
@@ -20,31 +20,19 @@ const roleRecordName = "role-hook.json"
 
 type roleRecord struct {
 	Event string `json:"event"`
-	// PID is that of the hook's first process, and of its process group.
-	PID int `json:"pid"`
-	// StartTime is the result of getStartTime.
-	StartTime uint64 `json:"start"`
+	// Process is the hook's first process, which leads its process group.
+	attachment.Process
 }
 
-// getStartTime returns the clock ticks from the boot to the start of the process pid, or 0 if it has ended.
-func getStartTime(pid int) uint64 {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0
-	}
-	status, err := process.Stat()
-	if err != nil || status.State == "Z" {
-		return 0
-	}
-	return status.Starttime
+// isRunning is false if /proc hides the process, which is then no hook of this user.
+func (h roleRecord) isRunning() bool {
+	return h.StartTime != 0 && attachment.IdentifyClient(h.PID).Process == h.Process && h.IsRunning()
 }
-
-func (h roleRecord) isRunning() bool { return h.StartTime != 0 && getStartTime(h.PID) == h.StartTime }
 
 // withRoleRecord returns hook, changed to store its roleRecord at each start.
 func (r *Runner) withRoleRecord(hook invocation) invocation {
 	hook.onStart = func(pid int) {
-		content, err := json.Marshal(roleRecord{Event: hook.event, PID: pid, StartTime: getStartTime(pid)})
+		content, err := json.Marshal(roleRecord{Event: hook.event, Process: attachment.IdentifyClient(pid).Process})
 		if err == nil {
 			err = os.WriteFile(filepath.Join(r.config.RunDirectory, roleRecordName), content, 0o600)
 		}

@@ -94,19 +94,13 @@ func StopVMs(ctx context.Context, cfg *config.Node, term uint64) (string, error)
 func CheckPrograms(cfg *config.Node) (err error) {
 	hooks := cfg.ListHooks()
 	for _, key := range slices.Sorted(maps.Keys(hooks)) {
-		err = errors.Join(err, checkProgram(key, hooks[key]))
+		if arguments := hooks[key]; len(arguments) > 0 {
+			if _, lookErr := exec.LookPath(arguments[0]); lookErr != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", key, lookErr))
+			}
+		}
 	}
 	return err
-}
-
-func checkProgram(key string, arguments []string) error {
-	if len(arguments) == 0 {
-		return nil
-	}
-	if _, err := exec.LookPath(arguments[0]); err != nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
-	return nil
 }
 
 // runProcess runs the hook, in the hook service if there is one, and returns the end of its output if it succeeds.
@@ -124,6 +118,9 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 // runChild runs the hook in its own process group, which it kills when ctx ends
 // or hook_timeout passes. Processes that a finished hook left running stay.
 func runChild(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
+	if hook.event == defineEvent {
+		return "", installDefinitions(cfg, hook.input)
+	}
 	output, err := createOutputFile()
 	if err != nil {
 		return "", err

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"twindisk/internal/base/delay"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -118,9 +120,7 @@ func (r *Runner) runQuorumHook(retryContext context.Context, hook invocation) er
 		return run()
 	}
 	for err = run(); !tryLock(unix.LOCK_EX); {
-		select {
-		case <-time.After(lockPollInterval):
-		case <-retryContext.Done():
+		if !delay.Sleep(retryContext, lockPollInterval) {
 			return err
 		}
 	}

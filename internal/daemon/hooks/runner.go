@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/store"
 )
@@ -61,7 +62,7 @@ type Runner struct {
 	cancelPromotion                context.CancelFunc
 	runningReports, pendingReports reportBatch
 	isReporting                    bool
-	failures                       map[string]string // By hook group: "role", killGroup, quorumGroup, checkEvent or divergenceEvent.
+	failures                       map[string]string // By hook group: "role", killGroup, quorumGroup, checkEvent, defineEvent or divergenceEvent.
 	checks                         checkState
 	quorum                         quorumState
 }
@@ -238,7 +239,7 @@ func (r *Runner) runRoleHook(attemptContext, retryContext context.Context, hook 
 
 // runWithRetries kills the hook when attemptContext ends, and starts no retry after retryContext ends.
 func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, group string, hook invocation) error {
-	for attempt, delay := 0, initialRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
+	for attempt, pause := 0, initialRetryDelay; ; attempt, pause = attempt+1, min(2*pause, maxRetryDelay) {
 		if attempt > 0 && hook.getRetryEnvironment != nil {
 			hook.environment = hook.getRetryEnvironment()
 		}
@@ -253,12 +254,7 @@ func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, gr
 			return errInterrupted
 		}
 		r.recordResult(group, hook.event, err)
-		if err == nil || attempt == r.config.HookRetries {
-			return err
-		}
-		select {
-		case <-time.After(delay):
-		case <-retryContext.Done():
+		if err == nil || attempt == r.config.HookRetries || !delay.Sleep(retryContext, pause) {
 			return err
 		}
 	}

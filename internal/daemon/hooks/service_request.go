@@ -65,7 +65,7 @@ func (r serviceRequest) buildInvocation(cfg *config.Node) (invocation, error) {
 		receiveEvent: cfg.OnPromote, migrateEvent: cfg.OnDemote,
 		suspendEvent: cfg.OnQuorum, resumeEvent: cfg.OnQuorum, divergenceEvent: cfg.OnDivergence,
 	}[r.Event]
-	if len(arguments) == 0 {
+	if len(arguments) == 0 && r.Event != defineEvent {
 		return invocation{}, fmt.Errorf("the configuration has no hook for the event %.40q", r.Event)
 	}
 	for _, variable := range r.Environment {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/BurntSushi/toml"
+	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/daemon/config"
@@ -47,7 +48,7 @@ func newServiceFixture(t *testing.T, script string) *serviceFixture {
 func (f *serviceFixture) writeConfig() {
 	content, err := toml.Marshal(f.serviceConfig)
 	require.NoError(f.t, err)
-	require.NoError(f.t, os.WriteFile(f.configPath, content, 0o600))
+	require.NoError(f.t, renameio.WriteFile(f.configPath, content, 0o600)) // The service may be reading it.
 }
 
 func (f *serviceFixture) sendRequest(request serviceRequest) net.Conn {

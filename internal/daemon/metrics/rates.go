@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"math"
 	"time"
 
 	"twindisk/internal/base/block"
@@ -50,6 +51,15 @@ func ComputeRates(previous, current []admin.VolumeStatistics) []VolumeRates {
 		rates = append(rates, computeVolumeRates(start, volume))
 	}
 	return rates
+}
+
+// computeLoad takes a node's totals at the start and the end of interval.
+func computeLoad(start, end admin.OperationCounters, interval time.Duration) admin.Load {
+	rates := computeVolumeRates(admin.VolumeStatistics{Operations: start}, admin.VolumeStatistics{Operations: end, SampledAt: interval})
+	return admin.Load{
+		RequestsPerSecond: int64(math.Ceil(rates.Total.RequestsPerSecond)), BytesPerSecond: int64(rates.Total.BytesPerSecond),
+		WriteP99Microseconds: int64(rates.Write.P99LatencySeconds * 1e6),
+	}
 }
 
 func computeVolumeRates(start, end admin.VolumeStatistics) VolumeRates {

@@ -1,12 +1,14 @@
 package metrics
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/serve/throttle"
@@ -21,6 +23,7 @@ type Recorder struct {
 	samples map[*Meter]admin.VolumeStatistics
 	// removed is the sum over the removed meters, so that the node's totals never decrease.
 	removed admin.OperationCounters
+	load    admin.Load
 }
 
 // AddMeter returns device, with its requests counted until RemoveMeter.
@@ -60,6 +63,25 @@ func (r *Recorder) ReadStatistics() (volumes []admin.VolumeStatistics, totals ad
 		addOperations(&totals, volume)
 	}
 	return volumes, totals
+}
+
+// SampleLoad updates the result of GetLoad at each interval, until ctx ends.
+func (r *Recorder) SampleLoad(ctx context.Context, interval time.Duration) {
+	var previous admin.OperationCounters
+	for previousTime := time.Now(); delay.Sleep(ctx, interval); {
+		_, totals := r.ReadStatistics()
+		r.mutex.Lock()
+		r.load = computeLoad(previous, totals, time.Since(previousTime))
+		r.mutex.Unlock()
+		previous, previousTime = totals, time.Now()
+	}
+}
+
+// GetLoad waits for no volume's loop.
+func (r *Recorder) GetLoad() admin.Load {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.load
 }
 
 func (r *Recorder) refreshSamples(meters []*Meter) {

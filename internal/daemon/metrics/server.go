@@ -56,7 +56,7 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 		return nil, fmt.Errorf("metrics_address: %w", err)
 	}
 	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+		listener = tls.NewListener(connlimit.LimitRate(listener), tlsConfig)
 	}
 
 	registry := prometheus.NewRegistry()
@@ -69,7 +69,7 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 	router.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	server := &http.Server{
 		Handler:        router,
-		ConnState:      limitConnections(),
+		ConnState:      (&connlimit.Set{Limit: maxConnections}).Track,
 		ReadTimeout:    clientTimeout,
 		WriteTimeout:   clientTimeout,
 		MaxHeaderBytes: 16 << 10,
@@ -82,22 +82,6 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 		}
 	}()
 	return &Server{server, listener.Addr()}, nil
-}
-
-// limitConnections returns an http.Server.ConnState that closes an old connection for each new one above maxConnections.
-func limitConnections() func(net.Conn, http.ConnState) {
-	connections := &connlimit.Set{Limit: maxConnections}
-	return func(connection net.Conn, state http.ConnState) {
-		if secured, ok := connection.(*tls.Conn); ok {
-			connection = secured.NetConn() // Closing a TLS connection may block.
-		}
-		switch state {
-		case http.StateNew:
-			connections.Add(connection)
-		case http.StateClosed:
-			connections.Remove(connection)
-		}
-	}
 }
 
 // Addr returns the address on which the server listens.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -54,6 +55,7 @@ func (f *frontend) describeTarget(exportName string) access.Target {
 		}
 	}
 	if isSnapshot {
+		snapshotName, _, _ = strings.Cut(snapshotName, admin.DeltaSeparator)
 		for _, name := range slices.Clone(target.Names) {
 			target.Names = append(target.Names, name+admin.SnapshotSeparator+snapshotName)
 		}
@@ -61,20 +63,22 @@ func (f *frontend) describeTarget(exportName string) access.Target {
 	return target
 }
 
-// shareNBDSockets gives the NBD sockets the group of the vhost-user directory, so that one group admits the VMs' users.
-func shareNBDSockets(settings *config.Node) error {
+// shareSockets gives paths the group of the vhost-user directory, so that one group admits the VMs' users.
+func shareSockets(settings *config.Node, paths ...string) error {
 	info, err := os.Stat(settings.VhostDirectory())
-	if err != nil {
-		return err
-	}
-	directory := filepath.Dir(settings.NBDVolumeSocketPath("volume"))
-	if err := os.MkdirAll(directory, 0o750); err != nil {
-		return err
-	}
-	for _, path := range []string{directory, settings.NBDSocketPath()} {
-		if err := os.Chown(path, -1, int(info.Sys().(*syscall.Stat_t).Gid)); err != nil {
-			return err
+	for _, path := range paths {
+		if err == nil {
+			err = os.Chown(path, -1, int(info.Sys().(*syscall.Stat_t).Gid))
 		}
+	}
+	return err
+}
+
+func shareNBDSockets(settings *config.Node) error {
+	directory := filepath.Dir(settings.NBDVolumeSocketPath("volume"))
+	if err := cmp.Or(os.MkdirAll(directory, 0o750),
+		shareSockets(settings, directory, settings.NBDSocketPath())); err != nil {
+		return err
 	}
 	return os.Chmod(directory, os.ModeSetgid|0o750)
 }

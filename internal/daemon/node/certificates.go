@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/platform/pki"
@@ -57,8 +59,8 @@ func startCertificateMonitor(ctx context.Context, settings *config.Node) (*certi
 	m.readFiles()
 	for _, address := range settings.Witness.ListAddresses() {
 		go func() {
-			for delay := time.Duration(0); sleep(ctx, delay); {
-				delay = m.checkWitness(ctx, witnessTLS, address)
+			for pause := time.Duration(0); delay.Sleep(ctx, pause); {
+				pause = m.checkWitness(ctx, witnessTLS, address)
 			}
 		}()
 	}
@@ -152,4 +154,26 @@ func (m *certificateMonitor) listCertificates(peerExpiry int64) []admin.Certific
 	}
 	slices.SortFunc(certificates, func(a, b admin.Certificate) int { return strings.Compare(a.Name, b.Name) })
 	return certificates
+}
+
+// revocationCheckInterval is how often the list of revoked keys is read.
+const revocationCheckInterval = time.Second
+
+var errKeyRevoked = errors.New("a key was revoked, so the peer must authenticate again")
+
+// watchRevocations ends the connections to the peer and the witness whenever list grows, until ctx ends. Each handshake checks the list itself.
+func (n *node) watchRevocations(ctx context.Context, list *pki.RevocationList) {
+	var lastErr error
+	for keyCount := list.CountKeys(); awaitTick(ctx, revocationCheckInterval); {
+		err := list.Reload()
+		if err != nil && lastErr == nil {
+			n.logger.Error("cannot read the list of revoked keys", "error", err)
+		}
+		if lastErr = err; list.CountKeys() > keyCount {
+			keyCount = list.CountKeys()
+			n.service.pair.Post(func() { n.service.pair.DisconnectPeer(errKeyRevoked) })
+			n.witness.Reconnect()
+			n.logger.Warn("the list of revoked keys has grown", "key_count", keyCount)
+		}
+	}
 }

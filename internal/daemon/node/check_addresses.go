@@ -18,18 +18,19 @@ import (
 
 // CheckAddresses checks that a node could listen on the addresses of settings. The running node may be using them.
 func CheckAddresses(settings *config.Node) error {
-	listenAddress, err := checkAddress("listen_address", settings.ListenAddress, settings)
-	if settings.MetricsAddress == "" {
-		return err
+	keys, texts := []string{"listen_address", "metrics_address", "control_address"}, []string{settings.ListenAddress, settings.MetricsAddress, settings.ControlAddress}
+	addresses, problems := make([]*net.TCPAddr, len(keys)), make([]error, len(keys))
+	for index, key := range keys {
+		if texts[index] != "" {
+			addresses[index], problems[index] = checkAddress(key, texts[index], settings)
+		}
+		for earlierIndex, earlier := range addresses[:index] {
+			if earlier != nil && addresses[index] != nil && areConflicting(earlier, addresses[index]) {
+				problems[index] = fmt.Errorf("%s and %s both use port %d", keys[earlierIndex], key, earlier.Port)
+			}
+		}
 	}
-	metricsAddress, metricsErr := checkAddress("metrics_address", settings.MetricsAddress, settings)
-	if err != nil || metricsErr != nil {
-		return errors.Join(err, metricsErr)
-	}
-	if areConflicting(listenAddress, metricsAddress) {
-		return fmt.Errorf("listen_address and metrics_address both use port %d", listenAddress.Port)
-	}
-	return nil
+	return errors.Join(problems...)
 }
 
 func areConflicting(first, second *net.TCPAddr) bool {

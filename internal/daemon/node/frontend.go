@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/export"
@@ -40,6 +41,9 @@ type frontend struct {
 	connections *fdstore.Store
 
 	snapshots *snapshot.Manager
+	// snapshotLoop serves the clients of snapshots. It has a group of its own, so that it takes no time of the guests' workers.
+	snapshotLoop  *eventloop.Loop
+	snapshotGroup *eventloop.Group
 
 	// applyMutex is held while servers are opened or closed.
 	applyMutex sync.Mutex
@@ -58,7 +62,12 @@ func openFrontend(settings *config.Node, polling *pollingSelector, volatile stor
 	if f.vms, err = newVMManager(settings, volatile, &f.tokens, logger); err != nil {
 		return nil, err
 	}
-	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
+	if f.snapshotGroup, err = eventloop.NewGroup(); err != nil {
+		return nil, err
+	}
+	f.snapshotGroup.SetPolling(eventloop.NoPolling)
+	f.snapshotLoop = f.snapshotGroup.NewLoop()
+	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), f.snapshotLoop, logger)
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
 	if f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger); err != nil {
 		return nil, err
@@ -106,9 +115,9 @@ func (f *frontend) checkPrimary() error {
 
 func (f *frontend) describeRoleLocked() error {
 	if f.exports.IsSecondary {
-		return fmt.Errorf("node %s is the secondary", f.config.Node)
+		return admin.NewNotPrimaryError(f.config.Node)
 	}
-	return fmt.Errorf("node %s is not serving", f.config.Node)
+	return admin.Errorf(admin.Unavailable, "node %s is not serving", f.config.Node)
 }
 
 func (f *frontend) isImportingLocked(name string) bool {
@@ -142,7 +151,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 			volume.VhostSocket = f.config.VhostSocketPath(volume.QualifiedName)
 		}
 		if server := f.servers[volume.Name]; server != nil {
-			if server.vhost == nil {
+			if volume.Serial = server.volume.Serial; server.vhost == nil {
 				status.AddVMProblem(fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
 			} else if server.vhost.HasDeadDisk() {
 				status.AddVMProblem(fmt.Sprintf("the VM of volume %s has lost its disk, because its QEMU has reconnected without a handshake: stop that process, and start the VM again", volume.Name))
@@ -151,7 +160,8 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	}
 	f.tokens.call(func(*task.Task) {
 		for index, volume := range status.Volumes {
-			status.Volumes[index].Attached = f.tokens.checkUnused(volume.Name, f.servers[volume.Name]) != nil
+			server := f.servers[volume.Name] // checkUnused reads /proc, which for all volumes would take milliseconds.
+			status.Volumes[index].Attached = server != nil && server.count > 0 || f.tokens.checkUnused(volume.ID, volume.Name, server) != nil
 		}
 	})
 }
@@ -182,6 +192,8 @@ func (f *frontend) close() error {
 		f.applyMutex.Unlock()
 	}
 	f.nbd.Close()
+	f.snapshotLoop.Close()
+	f.snapshotGroup.Close()
 	f.vms.close()
 	f.connections.Close()
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/vhostuser"
@@ -191,7 +192,7 @@ func (s *service) AllowRestore(_ context.Context, name string) error {
 		return err
 	}
 	if _, isOwned := s.frontend.tokens.findOwner(server.id, name); isOwned {
-		return fmt.Errorf("volume %s is attached to a VM: stop that first", name)
+		return admin.Errorf(admin.InUse, "volume %s is attached to a VM: stop that first", name)
 	}
 	server.allowsRestore.Store(true)
 	s.frontend.logger.Warn("an operator has allowed the restore of a VM without save IDs", "volume", name)

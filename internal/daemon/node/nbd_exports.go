@@ -43,12 +43,13 @@ func (f *frontend) ListNames(userID int) []string {
 }
 
 // LookUp implements nbd.Exports.
-func (f *frontend) LookUp(request nbd.OpenRequest) error {
+func (f *frontend) LookUp(request nbd.OpenRequest) (bitmapNames []string, err error) {
 	t, err := f.findNBDTarget(request)
-	if err == nil && t.isSnapshot {
-		_, err = f.openSnapshot(t, true)
+	if err != nil || !t.isSnapshot {
+		return nil, err
 	}
-	return err
+	opened, err := f.openSnapshot(t, true)
+	return slices.Sorted(maps.Keys(opened.Bitmaps)), err
 }
 
 func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err error) {

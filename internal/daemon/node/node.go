@@ -60,6 +60,7 @@ type node struct {
 	witness  *witness.Client
 	network  *transport.TCPNetwork
 	service  *service
+	revoked  *pki.RevocationList
 	// storeErr is why the data directory cannot be used.
 	storeErr error
 	// closers run in reverse order. They release what could hinder the next process; its exit releases the rest.
@@ -75,7 +76,9 @@ func Run(ctx context.Context, settings *config.Node) error {
 	tuneRuntime()
 	go growDescriptorTable()
 	n := &node{config: settings, logger: logger}
-	err := n.start(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	err := n.start(ctx, stop)
 	if err == nil {
 		logger.Info("started", "version", version.Get())
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
@@ -87,7 +90,10 @@ func Run(ctx context.Context, settings *config.Node) error {
 		logger.Info(err.Error())
 		err = nil
 	}
-	return n.close(err)
+	if err = n.close(err); err == nil && errors.Is(context.Cause(ctx), ErrRestart) {
+		return ErrRestart
+	}
+	return err
 }
 
 // close runs the closers, and joins their errors to err.
@@ -98,7 +104,8 @@ func (n *node) close(err error) error {
 	return err
 }
 
-func (n *node) start(ctx context.Context) error {
+func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
+	startedAt := time.Now()
 	if err := n.claimRunDirectory(ctx); err != nil {
 		return err
 	}
@@ -113,8 +120,7 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	revoked, err := pki.LoadRevocationList(n.config.TLS)
-	if err != nil {
+	if n.revoked, err = pki.LoadRevocationList(n.config.TLS); err != nil {
 		return err
 	}
 	options, err := n.openEnvironment()
@@ -130,7 +136,7 @@ func (n *node) start(ctx context.Context) error {
 	options.Host = host{n.frontend.vms, space}
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
-	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates, network: n.network}
+	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates, network: n.network, startedAt: startedAt, stop: stop}
 	n.frontend.vms.service = n.service
 	if n.service.pair, err = n.frontend.start(options); err != nil {
 		return err
@@ -140,8 +146,9 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.frontend.vms.hooks.NotifyDivergences()
-	go n.watchRevocations(ctx, revoked)
+	go n.watchRevocations(ctx, n.revoked)
 	go space.run(ctx, n.config, n.service.getPairStatus)
+	go n.frontend.recorder.SampleLoad(ctx, witness.StatusInterval)
 	return nil
 }
 
@@ -175,14 +182,21 @@ func (n *node) startPair(ctx context.Context, slowStart <-chan struct{}) error {
 	}
 }
 
-func (n *node) listenForOperator() error {
-	server, err := rpc.Listen(n.config.ControlSocketPath(), n.service)
+// addControlServer takes the results of an rpc.Listen, and makes that server also listen at control_address.
+func (n *node) addControlServer(server *rpc.Server, err error) error {
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, server.Close)
-	if n.config.MetricsAddress == "" {
+	if n.config.ControlAddress == "" {
 		return nil
+	}
+	return server.ListenTLS(n.config.ControlAddress, n.config.TLS, n.revoked)
+}
+
+func (n *node) listenForOperator() error {
+	if err := n.addControlServer(rpc.Listen(n.config.ControlSocketPath(), n.service.listMethods())); err != nil || n.config.MetricsAddress == "" {
+		return err
 	}
 	sources := metrics.Sources{GetStatus: n.service.GetStatus, ListHookFailures: n.frontend.vms.hooks.ListFailures, Recorder: &n.frontend.recorder}
 	endpoint, err := metrics.Listen(n.config, sources, n.logger)
@@ -342,12 +356,15 @@ func (n *node) publishStatus(ctx context.Context) {
 
 func (n *node) stop() error {
 	n.logger.Info("stopping")
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if err := n.service.run(ctx, n.service.pair.StopProbe); err != nil {
+		return fmt.Errorf("wait for a read of an image: %w", err)
+	}
 	// Forwarded clients need no store, and carry on however long that takes to close.
 	if n.frontend.checkPrimary() == nil {
 		n.frontend.suspend()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
-	defer cancel()
 	if err := n.service.run(ctx, n.service.pair.Stop); err != nil {
 		return fmt.Errorf("shut down cleanly: %w", err)
 	}

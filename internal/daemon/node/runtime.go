@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/base/cpu"
+	"twindisk/internal/base/delay"
 )
 
 const (
@@ -72,4 +76,25 @@ func countGCCycles() uint64 {
 	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64()
+}
+
+// reservedDescriptorCount covers the files, sockets and virtqueues of 1,024 volumes.
+const reservedDescriptorCount = 16384
+
+// growDescriptorTable grows the kernel's table of descriptors in one step. Linux otherwise doubles it on demand,
+// and each time makes the caller wait for an RCU grace period of 10 to 30 ms. An error costs only those waits.
+func growDescriptorTable() {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	highest := int(min(limit.Cur, reservedDescriptorCount)) - 1
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
+		_ = unix.Close(fd)
+	}
+}
+
+// awaitTick sleeps until the next multiple of interval, so that the periodic checks of an idle node share one wake-up.
+func awaitTick(ctx context.Context, interval time.Duration) bool {
+	return delay.Sleep(ctx, interval-cpu.ReadClock()%interval)
 }

@@ -39,7 +39,9 @@ func (f *frontend) ApplyExports(set export.Set) {
 	isSuspended := f.isSuspended
 	f.exports = set
 	f.mutex.Unlock()
-	f.vms.history.SetTerm(set.PromotionTerm)
+	if isNewRole {
+		f.vms.history.SetTerm(set.PromotionTerm, !fencesClients)
+	}
 	if set.IsSecondary && !previous.IsSecondary {
 		f.logger.Info("this node is the secondary")
 	}
@@ -94,7 +96,7 @@ func (f *frontend) serveAsPrimary(volumes []export.Volume) {
 		}
 		if server.replica != volume.Device {
 			f.removeBackend(server)
-			snapshots := f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device)
+			snapshots := f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device, volume.Bitmaps)
 			server.replica, server.backend = volume.Device, congestion.NewDevice(snapshots, server.loop, &f.domain)
 		}
 		exports = append(exports, forward.Export{ID: volume.ID, Device: server.backend, Store: volume.Store})
@@ -228,7 +230,7 @@ func (f *frontend) RemoveExport(name string) error {
 	server := f.servers[name]
 	for deadline := time.Now().Add(detachGrace); ; time.Sleep(detachGrace / 50) {
 		err := f.tokens.run(context.Background(), func(*task.Task) error {
-			err := f.tokens.checkUnused(name, server)
+			err := f.tokens.checkUnused(f.tokens.pair.GetVolumeID(name), name, server)
 			if err == nil && server != nil {
 				server.cancel()
 				f.tokens.registry.RemoveURIs(server.id)

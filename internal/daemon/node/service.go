@@ -24,9 +24,13 @@ type service struct {
 	certificates *certificateMonitor
 	space        *spaceMonitor
 	network      *transport.TCPNetwork
+	startedAt    time.Time
+	// stop begins the node's shutdown.
+	stop context.CancelCauseFunc
 }
 
-// runForResult returns the result of body, or the error of ctx if that ends first. body then runs on, so a command uses runCommandForResult.
+// runForResult returns the result of body, or the error of ctx if that ends first.
+// body then runs on, so a command uses runCommand.
 func runForResult[T any](ctx context.Context, p *pair.Pair, body func(t *task.Task) (T, error)) (T, error) {
 	var result, zero T
 	done := make(chan error, 1)
@@ -50,20 +54,15 @@ func (s *service) run(ctx context.Context, body func(t *task.Task) error) error 
 	return err
 }
 
-// runCommandForResult returns the real outcome of body, which learns of the end of ctx through its operation.
-func runCommandForResult[T any](ctx context.Context, p *pair.Pair, progress func(admin.Progress), body func(*task.Task, admin.Operation) (T, error)) (T, error) {
+// runCommand returns the real outcome of body, which learns of the end of ctx through its operation.
+func (s *service) runCommand(ctx context.Context, progress func(admin.Progress), body func(*task.Task, admin.Operation) error) error {
 	operation := admin.Operation{IsCancelled: func() bool { return ctx.Err() != nil }, OnProgress: progress}
-	return runForResult(context.WithoutCancel(ctx), p, func(t *task.Task) (result T, err error) {
+	return s.run(context.WithoutCancel(ctx), func(t *task.Task) error {
 		if err := operation.Err(); err != nil {
-			return result, err
+			return err
 		}
 		return body(t, operation)
 	})
-}
-
-func (s *service) runCommand(ctx context.Context, progress func(admin.Progress), body func(*task.Task, admin.Operation) error) error {
-	_, err := runCommandForResult(ctx, s.pair, progress, func(t *task.Task, operation admin.Operation) (struct{}, error) { return struct{}{}, body(t, operation) })
-	return err
 }
 
 // getPairStatus omits what the front ends, the certificates and the file system add to GetStatus.
@@ -93,80 +92,94 @@ func (s *service) collectStatus(ctx context.Context) (admin.Status, error) {
 	s.frontend.fillStatus(&status)
 	s.space.fillStatus(&status)
 	status.Warnings = append(status.Warnings, s.network.ListWarnings()...)
-	status.Version = version.Get()
+	status.Version, status.Load = version.Get(), s.frontend.recorder.GetLoad()
+	status.StartedAt, status.UptimeSeconds = s.startedAt.UTC(), time.Since(s.startedAt).Seconds()
+	status.ControlAddress, status.RunDirectory = s.frontend.config.ControlAddress, s.frontend.config.RunDirectory
 	return status, err
 }
 
-func (s *service) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progress func(admin.Progress)) error {
+// listMethods returns the methods of the control socket.
+func (s *service) listMethods() admin.Service {
+	p := s.pair
+	return admin.Service{
+		GetStatus: s.GetStatus,
+		GetStatistics: func(context.Context) ([]admin.VolumeStatistics, error) {
+			volumes, _ := s.frontend.recorder.ReadStatistics()
+			return volumes, nil
+		},
+		CreateVolume:    s.createVolume,
+		StartRollback:   bindCommand(s, p.StartRollback),
+		FinishImport:    bindCommand(s, p.FinishImport),
+		ResizeVolume:    s.resizeVolume,
+		DeleteVolume:    bindCommand(s, p.DeleteVolume),
+		SetVolumeLimits: bindCommand(s, p.SetVolumeLimits),
+		AttachVolume:    s.AttachVolume,
+		AllowRestore:    s.AllowRestore,
+		CreateSnapshots: s.CreateSnapshots,
+		DeleteSnapshots: s.DeleteSnapshots,
+		ListBitmaps:     s.ListBitmaps,
+		DeleteBitmaps:   s.DeleteBitmaps,
+		RunVerify:       bindScan(s, p.RunVerify),
+		Repair:          bindScan(s, p.Repair),
+		ListDivergences: func(context.Context) ([]divergence.Report, error) { return p.ListDivergences(), nil },
+		Acknowledge:     s.bindAction(p.Acknowledge),
+		SetResyncMinRate: bindCommand(s, func(_ *task.Task, rate int64, _ admin.Operation) error {
+			return p.SetResyncMinRate(rate)
+		}),
+		DefineVM:     s.DefineVM,
+		UndefineVM:   s.UndefineVM,
+		StartVM:      s.StartVM,
+		RunVMCommand: s.RunVMCommand,
+		ExpectVMStop: s.ExpectVMStop,
+		Switchover:   bindCommand(s, p.ExchangeRoles),
+		BecomePrimary: bindCommand(s, func(t *task.Task, mode admin.SwitchoverMode, operation admin.Operation) error {
+			if p.GetStatus().Role == admin.Primary {
+				return nil
+			}
+			return p.ExchangeRoles(t, mode, operation)
+		}),
+		Restart:            s.restart,
+		ForcePromote:       func(ctx context.Context) error { return s.runCommand(ctx, nil, p.ForcePromote) },
+		DiscardLocalWrites: s.bindAction(p.DiscardLocalWrites),
+		ConfirmPair:        s.bindAction(func(*task.Task) error { return p.ConfirmPair() }),
+	}
+}
+
+func (s *service) bindAction(body func(*task.Task) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		return s.runCommand(ctx, nil, func(t *task.Task, _ admin.Operation) error { return body(t) })
+	}
+}
+
+func bindCommand[A any](s *service, body func(*task.Task, A, admin.Operation) error) func(context.Context, A) error {
+	return func(ctx context.Context, argument A) error {
+		return s.runCommand(ctx, nil, func(t *task.Task, o admin.Operation) error { return body(t, argument, o) })
+	}
+}
+
+func bindScan[A any](
+	s *service, body func(*task.Task, A, admin.Operation) (admin.ScanResult, error),
+) func(context.Context, A, func(admin.Progress)) (admin.ScanResult, error) {
+	return func(ctx context.Context, argument A, progress func(admin.Progress)) (result admin.ScanResult, err error) {
+		err = s.runCommand(ctx, progress, func(t *task.Task, operation admin.Operation) (err error) {
+			result, err = body(t, argument, operation)
+			return err
+		})
+		return result, err
+	}
+}
+
+func (s *service) createVolume(ctx context.Context, spec admin.VolumeSpec, progress func(admin.Progress)) error {
 	if err := config.CheckSocketPath(s.frontend.config.VhostSocketPath(attachment.FormatQualifiedName(spec.Name, 0))); err != nil {
 		return err
 	}
-	return s.runCommand(ctx, progress, func(t *task.Task, operation admin.Operation) error { return s.pair.CreateVolume(t, spec, operation) })
-}
-
-func (s *service) FinishImport(ctx context.Context, id uint64) error {
-	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error { return s.pair.FinishImport(t, id, operation) })
-}
-
-func (s *service) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
-	return s.runCommand(ctx, progress, func(t *task.Task, operation admin.Operation) error {
-		return s.pair.ResizeVolume(t, name, size, operation)
+	return s.runCommand(ctx, progress, func(t *task.Task, o admin.Operation) error {
+		return s.pair.CreateVolume(t, spec, o)
 	})
 }
 
-func (s *service) DeleteVolume(ctx context.Context, name string) error {
-	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error { return s.pair.DeleteVolume(t, name, operation) })
-}
-
-func (s *service) SetVolumeLimits(ctx context.Context, change admin.LimitChange) error {
-	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error {
-		return s.pair.SetVolumeLimits(t, change, operation)
+func (s *service) resizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
+	return s.runCommand(ctx, progress, func(t *task.Task, o admin.Operation) error {
+		return s.pair.ResizeVolume(t, name, size, o)
 	})
-}
-
-func (s *service) SetResyncMinRate(ctx context.Context, rate int64) error {
-	return s.runCommand(ctx, nil, func(*task.Task, admin.Operation) error { return s.pair.SetResyncMinRate(rate) })
-}
-
-func (s *service) GetStatistics(context.Context) ([]admin.VolumeStatistics, error) {
-	volumes, _ := s.frontend.recorder.ReadStatistics()
-	return volumes, nil
-}
-
-func (s *service) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (admin.ScanResult, error) {
-	return runCommandForResult(ctx, s.pair, progress, func(t *task.Task, operation admin.Operation) (admin.ScanResult, error) {
-		return s.pair.RunVerify(t, scope, operation)
-	})
-}
-
-func (s *service) ListDivergences(context.Context) ([]divergence.Report, error) {
-	return s.pair.ListDivergences(), nil
-}
-
-func (s *service) Repair(ctx context.Context, spec admin.RepairSpec, progress func(admin.Progress)) (admin.ScanResult, error) {
-	return runCommandForResult(ctx, s.pair, progress, func(t *task.Task, operation admin.Operation) (admin.ScanResult, error) {
-		return s.pair.Repair(t, spec, operation)
-	})
-}
-
-func (s *service) Acknowledge(ctx context.Context) error {
-	return s.runCommand(ctx, nil, func(t *task.Task, _ admin.Operation) error { return s.pair.Acknowledge(t) })
-}
-
-func (s *service) Switchover(ctx context.Context, mode admin.SwitchoverMode) error {
-	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error {
-		return s.pair.ExchangeRoles(t, mode, operation)
-	})
-}
-
-func (s *service) ForcePromote(ctx context.Context) error {
-	return s.runCommand(ctx, nil, s.pair.ForcePromote)
-}
-
-func (s *service) DiscardLocalWrites(ctx context.Context) error {
-	return s.runCommand(ctx, nil, func(t *task.Task, _ admin.Operation) error { return s.pair.DiscardLocalWrites(t) })
-}
-
-func (s *service) ConfirmPair(ctx context.Context) error {
-	return s.runCommand(ctx, nil, func(*task.Task, admin.Operation) error { return s.pair.ConfirmPair() })
 }

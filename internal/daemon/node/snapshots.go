@@ -26,6 +26,17 @@ func (s *service) DeleteSnapshots(_ context.Context, spec admin.SnapshotSpec) ([
 	return s.frontend.snapshots.Delete(spec), nil
 }
 
+func (s *service) ListBitmaps(context.Context) ([]admin.Bitmap, error) {
+	return s.frontend.snapshots.ListBitmaps(), s.frontend.checkPrimary()
+}
+
+func (s *service) DeleteBitmaps(_ context.Context, spec admin.SnapshotSpec) ([]admin.Bitmap, error) {
+	if err := s.frontend.checkPrimary(); err != nil {
+		return nil, err
+	}
+	return s.frontend.snapshots.DeleteBitmaps(spec)
+}
+
 // openSnapshot returns a read-only export, whose client does not count as attached to the volume.
 func (f *frontend) openSnapshot(target nbdTarget, isQuery bool) (nbd.Export, error) {
 	if err := f.checkPrimary(); err != nil {
@@ -47,6 +58,7 @@ func (f *frontend) openSnapshot(target nbdTarget, isQuery bool) (nbd.Export, err
 	release := func(bool) { opened.Release() }
 	return nbd.Export{
 		Loop: opened.Executor.(*eventloop.Loop), Device: opened.Device, Size: opened.Device.Size(),
+		Bitmaps: opened.Bitmaps, Delta: opened.Delta,
 		IsWritable: func() bool { return false }, Context: opened.Context, Release: release,
 	}, err
 }

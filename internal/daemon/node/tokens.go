@@ -3,10 +3,10 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/control/export"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/serve/attachment"
@@ -50,7 +50,7 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 		},
 		NewExecutor: options.NewExecutor, Network: options.Network, Pool: pool, PeerTimeout: options.PeerTimeout,
 		IOHoldTimeout: options.IOHoldTimeout, AreGuestsSuspended: f.vms.hooks.AreGuestsSuspended,
-		OnAnnouncement: f.handleAnnouncement,
+		OnAnnouncement: f.handleAnnouncement, OnLoadChange: f.polling.countBusyLane,
 	})
 	k.registry, err = holder.Open(holder.Options{
 		Scheduler: scheduler, Primary: k.endpoint, Host: k.host, Volatile: options.Volatile, Random: rand.Reader,
@@ -169,15 +169,14 @@ func (k *tokens) findOwner(volumeID uint64, name string) (owner holder.Identity,
 }
 
 // checkUnused runs on the control loop. server is nil for a volume without one, whose VM may outlast a daemon restart.
-func (k *tokens) checkUnused(name string, server *volumeServer) error {
+func (k *tokens) checkUnused(id uint64, name string, server *volumeServer) error {
 	switch owner, isOwned := k.registry.FindOwner(name); {
 	case isOwned && (owner.Process.PID == 0 || attachment.Process(owner.Process).IsRunning()):
-		return fmt.Errorf("volume %s is attached to the VM of process %d: stop it first", name, owner.Process.PID)
-	case server == nil:
-	case server.count > 0:
-		return fmt.Errorf("volume %s is attached: stop its VM or its NBD clients first", name)
-	case k.endpoint.IsUsedByPeer(server.id):
-		return fmt.Errorf("volume %s is attached to a client of the other node: stop that first", name)
+		return admin.Errorf(admin.InUse, "volume %s is attached to the VM of process %d: stop it first", name, owner.Process.PID)
+	case server != nil && server.count > 0:
+		return admin.Errorf(admin.InUse, "volume %s is attached: stop its VM or its NBD clients first", name)
+	case k.endpoint.IsUsedByPeer(id):
+		return admin.Errorf(admin.InUse, "volume %s is attached to a client of the other node: stop that first", name)
 	}
 	return nil
 }

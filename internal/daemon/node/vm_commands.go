@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
@@ -86,6 +89,7 @@ func (m *vmManager) refreshVMs(ctx context.Context) {
 
 // bootVM is part of an operation.
 func (m *vmManager) bootVM(ctx context.Context, name string) (string, error) {
+	m.installDefinitions()
 	output, err := m.hooks.StartVM(ctx, name, m.getTerm())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -142,12 +146,20 @@ func (s *service) setVMStopped(ctx context.Context, name string, isStopped bool)
 }
 
 func (s *service) StartVM(ctx context.Context, name string) (string, error) {
+	if name == "" || strings.Contains(name, "/") || strings.ContainsFunc(name, unicode.IsControl) {
+		// A hook would start all VMs, read any file as a definition, or add a line to a list of names.
+		return "", newUnknownVMError(name)
+	}
 	m := s.vms
 	defer m.refreshVMs(ctx)
 	getServingTerm := func() (uint64, error) {
 		status, err := s.getPairStatus(ctx)
 		if err == nil && (!status.Serving || status.Role != admin.Primary) {
-			err = fmt.Errorf("node %s does not serve the volumes: start the VM on the primary", status.Node)
+			code := admin.NotPrimary
+			if status.Role == admin.Primary {
+				code = admin.Unavailable
+			}
+			err = admin.Errorf(code, "node %s does not serve the volumes: start the VM on the primary", status.Node)
 		}
 		return status.Term, err
 	}
@@ -194,7 +206,7 @@ func (s *service) ExpectVMStop(ctx context.Context) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, vm := range status.VMs {
-		if vm.State == admin.VMDown {
+		if vm.State == admin.VMDown || vm.State == admin.VMUnknown {
 			m.heldOff[vm.Name] = true
 		}
 	}
@@ -219,7 +231,7 @@ func (s *service) RunVMCommand(ctx context.Context, command admin.VMCommand) (st
 	case admin.StopVM:
 		return s.stopVM(ctx, name)
 	case admin.MigrateVM:
-		return "", s.migrateVM(ctx, name)
+		return "", s.migrateVM(ctx, name, command.Destination)
 	case storeStop:
 		return "", s.setVMStopped(ctx, name, true)
 	case shutDownVM:
@@ -239,12 +251,12 @@ func (s *service) RunVMCommand(ctx context.Context, command admin.VMCommand) (st
 		m.cancelOperations(name)
 		return "", nil
 	default:
-		return "", fmt.Errorf("unknown action %.40q", command.Action)
+		return "", admin.Errorf(admin.InvalidRequest, "unknown action %.40q", command.Action)
 	}
 }
 
 func newUnknownVMError(name string) error {
-	return fmt.Errorf("no VM is called %.80q: see `twindisk vms list`", name)
+	return admin.Errorf(admin.NotFound, "no VM is called %.80q: see `twindisk vms list`", name)
 }
 
 func (s *service) stopVM(ctx context.Context, name string) (string, error) {
@@ -273,7 +285,7 @@ func (s *service) stopVM(ctx context.Context, name string) (string, error) {
 }
 
 // migrateVM waits for no check, which takes seconds with many VMs. The caller asks for one before and after all its VMs.
-func (s *service) migrateVM(ctx context.Context, name string) error {
+func (s *service) migrateVM(ctx context.Context, name string, destination *block.NodeID) error {
 	m := s.vms
 	status, err := s.collectStatus(ctx)
 	vm := status.FindVM(name)
@@ -284,6 +296,8 @@ func (s *service) migrateVM(ctx context.Context, name string) error {
 		return newUnknownVMError(name)
 	case vm.State != admin.VMRunning && vm.State != admin.VMPaused:
 		return fmt.Errorf("its state is %s, expected running or paused", vm.State)
+	case destination != nil && *vm.Node == *destination:
+		return nil
 	case *vm.Node != status.Node:
 		_, err = m.callPeer(ctx, admin.MigrateVM, name)
 		return err

@@ -29,6 +29,7 @@ const strayTimeout = 8 * time.Second
 //	role_hooks.go   what a role change does to the VMs
 //	holder_host.go  starts, kills and suspends VMs for the holder.Supervisor
 //	vm_commands.go  `twindisk vms`
+//	vm_definitions.go  the definitions that the pair stores
 type vmManager struct {
 	config  *config.Node
 	logger  *slog.Logger
@@ -36,12 +37,14 @@ type vmManager struct {
 	history *vmhistory.History
 	tokens  *tokens
 	// service executes the peer's commands. It is set before the pair starts.
-	service admin.Service
+	service *service
 	// ctx ends when the daemon closes.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// isPerVM is the result of kinds, for any goroutine.
 	isPerVM atomic.Bool
+	// definitionMutex keeps an older list of definitions from being installed after a newer one.
+	definitionMutex sync.Mutex
 
 	mutex sync.Mutex
 	kinds hookKinds
@@ -114,7 +117,11 @@ func getHookKind(host *admin.Host) hookKind {
 // start follows the creation of the pair. onKindChange follows each change of doVMsFollowRole.
 func (m *vmManager) start(onKindChange func()) {
 	strayTimes, isNewBoot := map[string]time.Time{}, m.kinds.own == unknownHooks
-	m.hooks.StartChecks(m.selectCheckOffState, func(check hooks.Check) {
+	prepareCheck := func() hooks.OffState {
+		m.installDefinitions()
+		return m.selectCheckOffState()
+	}
+	m.hooks.StartChecks(prepareCheck, func(check hooks.Check) {
 		own := m.hooks.DescribeHost()
 		own.Features, own.HasVMList, own.VMs = check.Features, check.Err == nil, check.VMs
 		if isNewBoot && check.Err == nil {

@@ -147,7 +147,7 @@ func (s *volumeServer) closeNBDSocket() {
 func (s *volumeServer) checkImportLocked(isImporter bool) error {
 	switch {
 	case !isImporter && s.volume.IsImporting:
-		return fmt.Errorf("the import of volume %s is unfinished", s.name)
+		return fmt.Errorf("the import or restore of volume %s is unfinished", s.name)
 	case isImporter && !s.volume.IsImporting:
 		return fmt.Errorf("volume %s has no unfinished import", s.name)
 	}

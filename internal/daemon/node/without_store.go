@@ -40,14 +40,13 @@ func (n *node) forwardWithoutStore(ctx context.Context, cause error) error {
 	problem := fmt.Errorf("this node cannot open its data directory, and only forwards its VMs' requests: "+
 		"repair or replace the disk, and restart the node (%w)", cause)
 	n.logger.Error(problem.Error())
-	server, err := rpc.ListenForStatus(n.config.ControlSocketPath(), problem, admin.Status{
+	err := n.addControlServer(rpc.ListenForStatus(n.config.ControlSocketPath(), problem, admin.Status{
 		Pair: n.config.Pair, Node: n.config.Node, Role: admin.Secondary, State: admin.Degraded, Replica: membership.Failed,
 		Version: version.Get(), Problems: []string{problem.Error()},
-	})
+	}))
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, server.Close)
 	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady)
 	for ; ctx.Err() == nil; awaitTick(ctx, time.Second) {
 		if !isNeeded() {

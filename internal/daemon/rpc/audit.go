@@ -2,46 +2,51 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"twindisk/internal/base/logging"
+	"twindisk/internal/platform/pki"
+	"twindisk/internal/platform/socket"
 )
 
-// readOnlyMethods get no audit records. Every other method does, including run-verify, which repairs.
-var readOnlyMethods = map[string]bool{methodGetStatus: true, methodGetStatistics: true, methodListDivergences: true}
+// connectionKey is the context key of a request's *net.UnixConn or *net.TCPConn.
+type connectionKey struct{}
 
-// callerKey is the context key of a connection's *unix.Ucred.
-type callerKey struct{}
-
-// addCaller is an http.Server.ConnContext that records which process has connected.
+// addCaller is an http.Server.ConnContext that records the connection, which tells who the caller is.
 func addCaller(ctx context.Context, connection net.Conn) context.Context {
-	ctx = context.WithValue(ctx, connectionKey{}, connection)
-	if raw, err := connection.(*net.UnixConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // After a failure, the records name no caller.
-			if caller, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
-				ctx = context.WithValue(ctx, callerKey{}, caller)
-			}
-		})
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
 	}
-	return ctx
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func getConnection(ctx context.Context) net.Conn {
+	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
+	return connection
+}
+
+// nameCaller returns a logger whose records say who has made the call of ctx.
+func nameCaller(ctx context.Context, logger *slog.Logger) *slog.Logger {
+	if caller, isRemote := ctx.Value(callerKey{}).(pki.Caller); isRemote {
+		return logger.With("caller", caller.Name, "role", caller.Role, "address", getConnection(ctx).RemoteAddr().String())
+	}
+	if connection, isSocket := getConnection(ctx).(*net.UnixConn); isSocket {
+		if pid, userID, err := socket.GetPeerIDs(connection); err == nil {
+			return logger.With("uid", userID, "pid", pid)
+		}
+	}
+	return logger
 }
 
 // BeginAudit logs the start of a call, so that a crash during it leaves a record too. finish logs its outcome.
 func BeginAudit(ctx context.Context, logger *slog.Logger, method string, argument any) (finish func(err error)) {
-	if readOnlyMethods[method] {
-		return func(error) {}
-	}
 	encoded, _ := json.Marshal(argument) // It was decoded from JSON, or holds strings.
-	logger, startedAt := logger.With("command", method, "arguments", string(encoded)), time.Now()
-	if caller, isKnown := ctx.Value(callerKey{}).(*unix.Ucred); isKnown {
-		logger = logger.With("uid", caller.Uid, "pid", caller.Pid)
-	}
+	logger, startedAt := nameCaller(ctx, logger.With("command", method, "arguments", string(encoded))), time.Now()
 	logger.Log(ctx, logging.LevelAudit, "command started")
 	return func(err error) {
 		duration := time.Since(startedAt).Round(time.Millisecond)

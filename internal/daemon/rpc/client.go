@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,7 +18,6 @@ import (
 	"time"
 
 	"twindisk/internal/control/admin"
-	"twindisk/internal/mirror/divergence"
 )
 
 // The errors of a Client that come from the connection, not from the service.
@@ -26,178 +26,68 @@ var (
 	ErrUnresponsive = errors.New("the node does not answer: it is stopped or overloaded")
 )
 
-// Client is the admin.Service of the node that listens on a socket. Each call
+// Client is the admin.Service of one node. Each call
 // has its own connection, so a Client outlives restarts and needs no closing.
 // Progress callbacks may be nil, and run on the caller's goroutine.
 //
 // The end of its context cancels a call. One that can change something then still returns the node's outcome,
 // which is success if the command was past cancelling.
 type Client struct {
+	admin.Service
 	// OnCancel, unless it is nil, runs on another goroutine when such a call begins to wait for that outcome.
 	OnCancel func()
 	// OnLateCancel, unless it is nil, runs before such a call returns success.
 	OnLateCancel func()
 
-	socketPath  string
+	// target names the node in errors.
+	target      string
 	idleTimeout time.Duration
 	httpClient  http.Client
 }
 
-var _ admin.Service = (*Client)(nil)
-
 // NewClient returns a client for socketPath. It does not connect.
 func NewClient(socketPath string) *Client {
-	c := &Client{socketPath: socketPath, idleTimeout: idleTimeout}
-	c.httpClient.Transport = &http.Transport{DialContext: c.dial, DisableKeepAlives: true}
+	return newClient("control socket "+socketPath, func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	})
+}
+
+func newClient(target string, dial func(context.Context) (net.Conn, error)) *Client {
+	c := &Client{target: target, idleTimeout: idleTimeout}
+	c.httpClient.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := dial(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &idleTimeoutConn{conn, c.idleTimeout, func() {}}, nil
+	}}
+	for _, m := range listMethods(&c.Service) {
+		m.implement(c.call)
+	}
 	return c
 }
 
-// GetStatus implements admin.Service.
-func (c *Client) GetStatus(ctx context.Context) (status admin.Status, err error) {
-	err = c.call(ctx, methodGetStatus, empty{}, nil, &status)
-	return status, err
-}
-
-// CreateVolume implements admin.Service.
-func (c *Client) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progress func(admin.Progress)) error {
-	return c.call(ctx, methodCreateVolume, spec, progress, &empty{})
-}
-
-// FinishImport implements admin.Service.
-func (c *Client) FinishImport(ctx context.Context, id uint64) error {
-	return c.call(ctx, methodFinishImport, importArguments{ID: id}, nil, &empty{})
-}
-
-// ResizeVolume implements admin.Service.
-func (c *Client) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
-	return c.call(ctx, methodResizeVolume, volumeArguments{Name: name, Size: size}, progress, &empty{})
-}
-
-// DeleteVolume implements admin.Service.
-func (c *Client) DeleteVolume(ctx context.Context, name string) error {
-	return c.call(ctx, methodDeleteVolume, volumeArguments{Name: name}, nil, &empty{})
-}
-
-// SetVolumeLimits implements admin.Service.
-func (c *Client) SetVolumeLimits(ctx context.Context, change admin.LimitChange) error {
-	return c.call(ctx, methodSetVolumeLimits, change, nil, &empty{})
-}
-
-// SetResyncMinRate implements admin.Service.
-func (c *Client) SetResyncMinRate(ctx context.Context, rate int64) error {
-	return c.call(ctx, methodSetResyncMinRate, rate, nil, &empty{})
-}
-
-// GetStatistics implements admin.Service.
-func (c *Client) GetStatistics(ctx context.Context) (volumes []admin.VolumeStatistics, err error) {
-	err = c.call(ctx, methodGetStatistics, empty{}, nil, &volumes)
-	return volumes, err
-}
-
-// CreateSnapshots implements admin.Service.
-func (c *Client) CreateSnapshots(ctx context.Context, spec admin.SnapshotSpec) (snapshots []admin.Snapshot, err error) {
-	err = c.call(ctx, methodCreateSnapshots, spec, nil, &snapshots)
-	return snapshots, err
-}
-
-// DeleteSnapshots implements admin.Service.
-func (c *Client) DeleteSnapshots(ctx context.Context, spec admin.SnapshotSpec) (snapshots []admin.Snapshot, err error) {
-	err = c.call(ctx, methodDeleteSnapshots, spec, nil, &snapshots)
-	return snapshots, err
-}
-
-// RunVerify implements admin.Service.
-func (c *Client) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (result admin.ScanResult, err error) {
-	err = c.call(ctx, methodRunVerify, scope, progress, &result)
-	return result, err
-}
-
-// ListDivergences implements admin.Service.
-func (c *Client) ListDivergences(ctx context.Context) (reports []divergence.Report, err error) {
-	err = c.call(ctx, methodListDivergences, empty{}, nil, &reports)
-	return reports, err
-}
-
-// Repair implements admin.Service.
-func (c *Client) Repair(ctx context.Context, spec admin.RepairSpec, progress func(admin.Progress)) (result admin.ScanResult, err error) {
-	err = c.call(ctx, methodRepair, spec, progress, &result)
-	return result, err
-}
-
-// Acknowledge implements admin.Service.
-func (c *Client) Acknowledge(ctx context.Context) error {
-	return c.call(ctx, methodAcknowledge, empty{}, nil, &empty{})
-}
-
-// AttachVolume implements admin.Service.
-func (c *Client) AttachVolume(ctx context.Context, name string) (exportName string, err error) {
-	err = c.call(ctx, methodAttachVolume, nameArguments{Name: name}, nil, &exportName)
-	return exportName, err
-}
-
-// AllowRestore implements admin.Service.
-func (c *Client) AllowRestore(ctx context.Context, name string) error {
-	return c.call(ctx, methodAllowRestore, nameArguments{Name: name}, nil, &empty{})
-}
-
-// StartVM implements admin.Service.
-func (c *Client) StartVM(ctx context.Context, name string) (output string, err error) {
-	err = c.call(ctx, methodStartVM, nameArguments{Name: name}, nil, &output)
-	return output, err
-}
-
-// RunVMCommand implements admin.Service.
-func (c *Client) RunVMCommand(ctx context.Context, command admin.VMCommand) (output string, err error) {
-	err = c.call(ctx, methodRunVMCommand, command, nil, &output)
-	return output, err
-}
-
-// ExpectVMStop implements admin.Service.
-func (c *Client) ExpectVMStop(ctx context.Context) error {
-	return c.call(ctx, methodExpectVMStop, empty{}, nil, &empty{})
-}
-
-// Switchover implements admin.Service.
-func (c *Client) Switchover(ctx context.Context, mode admin.SwitchoverMode) error {
-	return c.call(ctx, methodSwitchover, switchoverArguments{mode}, nil, &empty{})
-}
-
-// ForcePromote implements admin.Service.
-func (c *Client) ForcePromote(ctx context.Context) error {
-	return c.call(ctx, methodForcePromote, empty{}, nil, &empty{})
-}
-
-// DiscardLocalWrites implements admin.Service.
-func (c *Client) DiscardLocalWrites(ctx context.Context) error {
-	return c.call(ctx, methodDiscardLocalWrites, empty{}, nil, &empty{})
-}
-
-// ConfirmPair implements admin.Service.
-func (c *Client) ConfirmPair(ctx context.Context) error {
-	return c.call(ctx, methodConfirmPair, empty{}, nil, &empty{})
-}
-
-func (c *Client) call(ctx context.Context, method string, argument any, progress progressFunc, result any) error {
+func (c *Client) call(ctx context.Context, m method, argument any, progress progressFunc, result any) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	requestContext, stop, isCommand := ctx, func() {}, !readOnlyMethods[method]
+	requestContext, stop, isCommand := ctx, func() {}, !m.isReadOnly
 	if isCommand {
 		requestContext, stop = c.forwardCancellation(ctx)
 	}
-	last, err := c.exchangeMessages(requestContext, method, argument, progress)
+	last, err := c.exchangeMessages(requestContext, m.name, argument, progress)
 	stop()
 	switch {
 	case err != nil && requestContext.Err() != nil, ctx.Err() != nil && errors.Is(err, syscall.EPIPE): // The latter request was not sent in full.
 		return context.Cause(ctx)
 	case isCommand && errors.Is(err, os.ErrDeadlineExceeded):
-		return fmt.Errorf("%w; the command is cancelled unless it is past cancelling, and the node's audit log will have the outcome (control socket %s)", ErrUnresponsive, c.socketPath)
+		return fmt.Errorf("%w; the command is cancelled unless it is past cancelling, and the node's audit log will have the outcome (%s)", ErrUnresponsive, c.target)
 	case err != nil:
-		return fmt.Errorf("%w (control socket %s)", explainError(err), c.socketPath)
+		return fmt.Errorf("%w (%s)", explainError(err), c.target)
 	case last.Error != nil && ctx.Err() != nil:
 		return cancelledCallError{message: *last.Error, cause: context.Cause(ctx)}
 	case last.Error != nil:
-		return errors.New(*last.Error)
+		return admin.Errorf(cmp.Or(last.Code, admin.Failed), "%s", *last.Error)
 	case isCommand && ctx.Err() != nil && c.OnLateCancel != nil:
 		c.OnLateCancel()
 	}
@@ -227,7 +117,7 @@ func (c *Client) forwardCancellation(ctx context.Context) (requestContext contex
 				return
 			}
 		}
-		_ = connection.Conn.(*net.UnixConn).CloseWrite() // It fails only if the call has ended. The node rejects a truncated request.
+		_ = connection.Conn.(interface{ CloseWrite() error }).CloseWrite() // It fails only if the call has ended. The node rejects a truncated request.
 		if c.OnCancel != nil {
 			c.OnCancel()
 		}
@@ -254,6 +144,7 @@ func (c *Client) exchangeMessages(ctx context.Context, method string, argument a
 	if err != nil {
 		return message{}, err
 	}
+	request.Header.Set("Accept", streamType)
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return message{}, errors.Unwrap(err) // The *url.Error adds only the placeholder URL.
@@ -261,7 +152,12 @@ func (c *Client) exchangeMessages(ctx context.Context, method string, argument a
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes))
-		return message{}, fmt.Errorf("the node rejected %s: %s; if `twindisk status` shows another version than this program has, restart the node first", method, bytes.TrimSpace(text))
+		refusal := message{Error: new(string(bytes.TrimSpace(text))), Code: admin.InvalidRequest}
+		_ = json.Unmarshal(text, &refusal) // A node of 0.4.0 sends plain text.
+		if refusal.Error != nil && (refusal.Code == admin.InvalidRequest || refusal.Code == admin.UnknownMethod) {
+			*refusal.Error = fmt.Sprintf("the node rejected %s: %s; if `twindisk status` shows another version than this program has, restart the node first", method, *refusal.Error)
+		}
+		return refusal, nil
 	}
 	for decoder := json.NewDecoder(response.Body); ; {
 		var next message
@@ -289,14 +185,6 @@ func explainError(err error) error {
 		return errors.New("the node exited before it answered, so the operation may or may not have taken effect")
 	}
 	return err
-}
-
-func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", c.socketPath)
-	if err != nil {
-		return nil, err
-	}
-	return &idleTimeoutConn{conn, c.idleTimeout, func() {}}, nil
 }
 
 // idleTimeoutConn fails a Read that receives nothing within timeout.

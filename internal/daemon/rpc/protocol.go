@@ -1,13 +1,17 @@
-// Package rpc carries admin.Service over a Unix socket.
+// Package rpc carries admin.Service over a Unix socket, and over TCP with mutual TLS.
 //
 // A call is an HTTP POST of one JSON value to /v1/METHOD. The response is a stream of
 // JSON messages: progress and keep-alives, then exactly one result or error. Closing
 // the connection cancels the call. A client that only shuts down its writing side cancels it too,
-// and still receives the outcome. The socket's mode, 0600, is the only access control.
+// and still receives the outcome. The socket's mode, 0600, is its only access control.
+//
+// Over TLS, the role in the client's certificate limits the methods. A request that does not accept streamType gets only the
+// last message, with the HTTP status of its error code. docs/reference/openapi.yaml describes that form.
 package rpc
 
 import (
 	"encoding/json"
+	"net/http"
 	"time"
 
 	"twindisk/internal/control/admin"
@@ -15,30 +19,7 @@ import (
 
 const (
 	pathPrefix = "/v1/"
-
-	methodGetStatus          = "get-status"
-	methodCreateVolume       = "create-volume"
-	methodFinishImport       = "finish-import"
-	methodResizeVolume       = "resize-volume"
-	methodDeleteVolume       = "delete-volume"
-	methodSetVolumeLimits    = "set-volume-limits"
-	methodSetResyncMinRate   = "set-resync-min-rate"
-	methodGetStatistics      = "get-statistics"
-	methodCreateSnapshots    = "create-snapshots"
-	methodDeleteSnapshots    = "delete-snapshots"
-	methodRunVerify          = "run-verify"
-	methodListDivergences    = "list-divergences"
-	methodRepair             = "repair"
-	methodAcknowledge        = "acknowledge"
-	methodAttachVolume       = "attach-volume"
-	methodAllowRestore       = "allow-restore"
-	methodStartVM            = "start-vm"
-	methodRunVMCommand       = "run-vm-command"
-	methodExpectVMStop       = "expect-vm-stop"
-	methodSwitchover         = "switchover"
-	methodForcePromote       = "force-promote"
-	methodDiscardLocalWrites = "discard-local-writes"
-	methodConfirmPair        = "confirm-pair"
+	streamType = "application/x-ndjson"
 
 	// maxRequestBytes bounds a request's body, and separately its header.
 	maxRequestBytes = 64 << 10
@@ -57,26 +38,21 @@ type message struct {
 	Done   bool            `json:"done,omitempty"`
 	Result json.RawMessage `json:"result,omitempty"`
 	Error  *string         `json:"error,omitempty"`
+	// Code accompanies Error, except from a node of 0.4.0.
+	Code admin.ErrorCode `json:"code,omitempty"`
 }
 
-// empty is the argument or result of a method that has none.
-type empty struct{}
-
-type volumeArguments struct {
-	Name string `json:"name"`
-	Size int64  `json:"size,omitempty"`
-}
-
-type importArguments struct {
-	ID uint64 `json:"id,string"`
-}
-
-type nameArguments struct {
-	Name string `json:"name"`
-}
-
-type progressFunc = func(admin.Progress)
-
-type switchoverArguments struct {
-	Mode admin.SwitchoverMode `json:"mode,omitzero"`
+// httpStatuses has the status of a response that consists of one message, by its Code.
+var httpStatuses = map[admin.ErrorCode]int{
+	"":                   http.StatusOK,
+	admin.InvalidRequest: http.StatusBadRequest,
+	admin.Forbidden:      http.StatusForbidden,
+	admin.UnknownMethod:  http.StatusNotFound,
+	admin.NotFound:       http.StatusNotFound,
+	admin.AlreadyExists:  http.StatusConflict,
+	admin.InUse:          http.StatusConflict,
+	admin.NoSpace:        http.StatusConflict,
+	admin.NotPrimary:     http.StatusConflict,
+	admin.Unavailable:    http.StatusServiceUnavailable,
+	admin.Failed:         http.StatusInternalServerError,
 }

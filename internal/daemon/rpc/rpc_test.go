@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -13,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/control/admin"
-	"twindisk/internal/daemon/rpc/rpctest"
+	"twindisk/test/support/rpctest"
 )
 
 func startServer(t *testing.T, intercept func(context.Context, string, progressFunc) error) (*Server, *Client) {
 	path := filepath.Join(t.TempDir(), "s")
-	server, err := Listen(path, &rpctest.Service{Intercept: intercept})
+	server, err := Listen(path, (&rpctest.Service{Intercept: intercept}).ListMethods())
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	return server, NewClient(path)
@@ -26,10 +28,11 @@ func startServer(t *testing.T, intercept func(context.Context, string, progressF
 
 func TestSocketIsPrivateAndExclusive(t *testing.T) {
 	_, client := startServer(t, nil)
-	info, err := os.Stat(client.socketPath)
+	path := strings.TrimPrefix(client.target, "control socket ")
+	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode().Perm())
-	_, err = Listen(client.socketPath, &rpctest.Service{})
+	_, err = Listen(path, admin.Service{})
 	require.ErrorContains(t, err, "in use")
 }
 
@@ -80,9 +83,10 @@ func TestLongCallOutlastsIdleTimeout(t *testing.T) {
 }
 
 func TestStoppedNodeIsUnresponsive(t *testing.T) {
-	client := NewClient(filepath.Join(t.TempDir(), "s"))
+	path := filepath.Join(t.TempDir(), "s")
+	client := NewClient(path)
 	client.idleTimeout = 50 * time.Millisecond
-	listener, err := net.Listen("unix", client.socketPath)
+	listener, err := net.Listen("unix", path)
 	require.NoError(t, err)
 	defer listener.Close()
 	_, err = client.GetStatus(t.Context())
@@ -91,11 +95,40 @@ func TestStoppedNodeIsUnresponsive(t *testing.T) {
 
 func TestInvalidRequestsAreRejected(t *testing.T) {
 	_, client := startServer(t, nil)
-	require.ErrorContains(t, client.call(t.Context(), methodRepair, map[string]bool{"new_option": true}, nil, &empty{}), `unknown field "new_option"`)
+	require.ErrorContains(t, client.call(t.Context(), method{name: "repair"}, map[string]bool{"new_option": true}, nil, new(any)),
+		`unknown field "new_option"`)
 	longName := strings.Repeat("x", maxRequestBytes)
 	require.ErrorContains(t, client.DeleteVolume(t.Context(), longName), "the limit is")
-	response, err := client.httpClient.Post("http://twindisk"+pathPrefix+methodDeleteVolume, "", strings.NewReader(`{"name":"`+longName+`"}`))
+	response, err := client.httpClient.Post("http://twindisk"+pathPrefix+"delete-volume", "",
+		strings.NewReader(`{"name":"`+longName+`"}`))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, 400, response.StatusCode)
+}
+
+// The requests are those of release 0.4.0, whose nodes a newer program must operate during an upgrade.
+func TestRequestsKeepTheirEncoding(t *testing.T) {
+	var service admin.Service
+	var requests []string
+	for _, m := range listMethods(&service) {
+		require.NotEmpty(t, m.name)
+		// Only the context and a progress callback are no part of the argument.
+		signature := m.function.Type()
+		otherCount := signature.NumIn() - len(m.listParameters(reflect.New(m.argumentType).Elem()))
+		hasProgress := signature.In(signature.NumIn()-1) == reflect.TypeFor[progressFunc]()
+		require.Equal(t, map[bool]int{false: 1, true: 2}[hasProgress], otherCount, m.name)
+		m.implement(func(_ context.Context, m method, argument any, _ progressFunc, _ any) error {
+			encoded, err := json.Marshal(argument)
+			requests = append(requests, m.name+" "+string(encoded))
+			return err
+		})
+	}
+	ctx := t.Context()
+	require.NoError(t, errors.Join(service.FinishImport(ctx, 7), service.ResizeVolume(ctx, "vm", 4096, nil),
+		service.DeleteVolume(ctx, "vm"), service.SetResyncMinRate(ctx, 5), service.Switchover(ctx, ""),
+		service.Switchover(ctx, admin.RoleOnly), service.ForcePromote(ctx)))
+	require.Equal(t, []string{
+		`finish-import {"id":"7"}`, `resize-volume {"name":"vm","size":4096}`, `delete-volume {"name":"vm"}`,
+		`set-resync-min-rate 5`, `switchover {}`, `switchover {"mode":"role-only"}`, `force-promote {}`,
+	}, requests)
 }

@@ -7,185 +7,158 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"reflect"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"twindisk/internal/base/logging"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/socket"
 )
 
-var errAbandoned = errors.New("the node is shutting down, so the operation may or may not have taken effect")
+var errAbandoned = admin.Errorf(admin.Unavailable, "the node is shutting down, so the operation may or may not have taken effect")
 
-// Server serves an admin.Service on a Unix socket.
+// Server serves an admin.Service on a Unix socket, and optionally over TLS.
 type Server struct {
-	server      *http.Server
+	router http.Handler
+	// servers has that of the socket, and after ListenTLS a second one.
+	servers     []*http.Server
 	cancelCalls context.CancelFunc
-	stopped     chan struct{}
+	serving     sync.WaitGroup
 }
 
 // Listen serves service at socketPath until Close. It replaces a stale socket,
 // and refuses one on which another process listens. Audit records go to slog.Default.
 func Listen(socketPath string, service admin.Service) (*Server, error) {
-	return listen(socketPath, func(ctx context.Context) http.Handler { return newHandler(ctx, service) })
+	return listen(socketPath, service, admin.Errorf(admin.UnknownMethod, "this node has no such method"))
 }
 
 // ListenForStatus is Listen for a node that has only status, and fails every other method with refusal.
 func ListenForStatus(socketPath string, refusal error, status admin.Status) (*Server, error) {
-	return listen(socketPath, func(ctx context.Context) http.Handler {
-		r := router{http.NewServeMux(), ctx}
-		addMethod(r, methodGetStatus, func(context.Context, empty, progressFunc) (admin.Status, error) { return status, nil })
-		r.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
-			http.Error(writer, refusal.Error(), http.StatusServiceUnavailable)
-		})
-		return r
-	})
+	service := admin.Service{GetStatus: func(context.Context) (admin.Status, error) { return status, nil }}
+	return listen(socketPath, service, admin.Errorf(admin.Unavailable, "%w", refusal))
 }
 
-func listen(socketPath string, newHandler func(context.Context) http.Handler) (*Server, error) {
+func listen(socketPath string, service admin.Service, refusal error) (*Server, error) {
 	listener, err := socket.ListenUnix(socketPath, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("control socket %s: %w", socketPath, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{
-		server: &http.Server{
-			Handler:           newHandler(ctx),
-			ConnContext:       addCaller,
-			ReadHeaderTimeout: idleTimeout,
-			IdleTimeout:       idleTimeout,
-			MaxHeaderBytes:    maxRequestBytes,
-		},
-		cancelCalls: cancel,
-		stopped:     make(chan struct{}),
-	}
-	go func() {
-		defer close(s.stopped)
-		if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			slog.Error("the control socket failed", "path", socketPath, "error", err)
+	router := http.NewServeMux()
+	router.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) { writeRefusal(writer, refusal) })
+	for _, m := range listMethods(&service) {
+		if !m.function.IsNil() {
+			router.Handle("POST "+pathPrefix+m.name, newHandler(ctx, m))
 		}
-	}()
+	}
+	s := &Server{router: router, cancelCalls: cancel}
+	s.serve(newHTTPServer(router), listener)
 	return s, nil
 }
 
+func newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{Handler: handler, ConnContext: addCaller, ReadTimeout: idleTimeout, MaxHeaderBytes: maxRequestBytes}
+}
+
+func (s *Server) serve(server *http.Server, listener net.Listener) {
+	server.Addr, s.servers = listener.Addr().String(), append(s.servers, server)
+	s.serving.Go(func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("the control API has failed", "address", server.Addr, "error", err)
+		}
+	})
+}
+
 // Close removes the socket, cancels the running calls, and waits a bounded time for them to return.
-func (s *Server) Close() error {
+func (s *Server) Close() (err error) {
 	s.cancelCalls()
-	ctx, cancel := context.WithTimeout(context.Background(), idleTimeout)
-	defer cancel()
-	err := s.server.Shutdown(ctx)
-	if err != nil {
-		err = s.server.Close()
+	for index, server := range s.servers {
+		// Anybody can keep a TCP connection open, and the guests of a restarting primary are waiting.
+		ctx, cancel := context.WithTimeout(context.Background(), []time.Duration{idleTimeout, closeTimeout}[index])
+		if server.Shutdown(ctx) != nil {
+			err = errors.Join(err, server.Close())
+		}
+		cancel()
 	}
-	<-s.stopped
+	s.serving.Wait()
 	return err
 }
 
-type router struct {
-	*http.ServeMux
-	// serverContext ends when the server closes.
-	serverContext context.Context
-}
-
-func newHandler(ctx context.Context, service admin.Service) http.Handler {
-	r := router{http.NewServeMux(), ctx}
-	addMethod(r, methodGetStatus, func(ctx context.Context, _ empty, _ progressFunc) (admin.Status, error) {
-		return service.GetStatus(ctx)
-	})
-	addMethod(r, methodCreateVolume, func(ctx context.Context, spec admin.VolumeSpec, progress progressFunc) (empty, error) {
-		return empty{}, service.CreateVolume(ctx, spec, progress)
-	})
-	addMethod(r, methodFinishImport, func(ctx context.Context, volume importArguments, _ progressFunc) (empty, error) {
-		return empty{}, service.FinishImport(ctx, volume.ID)
-	})
-	addMethod(r, methodResizeVolume, func(ctx context.Context, volume volumeArguments, progress progressFunc) (empty, error) {
-		return empty{}, service.ResizeVolume(ctx, volume.Name, volume.Size, progress)
-	})
-	addMethod(r, methodDeleteVolume, func(ctx context.Context, volume volumeArguments, _ progressFunc) (empty, error) {
-		return empty{}, service.DeleteVolume(ctx, volume.Name)
-	})
-	addMethod(r, methodSetVolumeLimits, func(ctx context.Context, change admin.LimitChange, _ progressFunc) (empty, error) {
-		return empty{}, service.SetVolumeLimits(ctx, change)
-	})
-	addMethod(r, methodSetResyncMinRate, func(ctx context.Context, rate int64, _ progressFunc) (empty, error) {
-		return empty{}, service.SetResyncMinRate(ctx, rate)
-	})
-	addMethod(r, methodGetStatistics, func(ctx context.Context, _ empty, _ progressFunc) ([]admin.VolumeStatistics, error) {
-		return service.GetStatistics(ctx)
-	})
-	addMethod(r, methodCreateSnapshots, func(ctx context.Context, spec admin.SnapshotSpec, _ progressFunc) ([]admin.Snapshot, error) {
-		return service.CreateSnapshots(ctx, spec)
-	})
-	addMethod(r, methodDeleteSnapshots, func(ctx context.Context, spec admin.SnapshotSpec, _ progressFunc) ([]admin.Snapshot, error) {
-		return service.DeleteSnapshots(ctx, spec)
-	})
-	addMethod(r, methodRunVerify, service.RunVerify)
-	addMethod(r, methodListDivergences, func(ctx context.Context, _ empty, _ progressFunc) ([]divergence.Report, error) {
-		return service.ListDivergences(ctx)
-	})
-	addMethod(r, methodRepair, service.Repair)
-	addMethod(r, methodAttachVolume, func(ctx context.Context, volume nameArguments, _ progressFunc) (string, error) {
-		return service.AttachVolume(ctx, volume.Name)
-	})
-	addMethod(r, methodAllowRestore, func(ctx context.Context, volume nameArguments, _ progressFunc) (empty, error) {
-		return empty{}, service.AllowRestore(ctx, volume.Name)
-	})
-	addMethod(r, methodRunVMCommand, func(ctx context.Context, command admin.VMCommand, _ progressFunc) (string, error) {
-		return service.RunVMCommand(ctx, command)
-	})
-	addMethod(r, methodStartVM, func(ctx context.Context, vm nameArguments, _ progressFunc) (string, error) {
-		return service.StartVM(ctx, vm.Name)
-	})
-	addMethod(r, methodSwitchover, func(ctx context.Context, given switchoverArguments, _ progressFunc) (empty, error) {
-		return empty{}, service.Switchover(ctx, given.Mode)
-	})
-	for method, action := range map[string]func(context.Context) error{
-		methodAcknowledge:        service.Acknowledge,
-		methodExpectVMStop:       service.ExpectVMStop,
-		methodForcePromote:       service.ForcePromote,
-		methodDiscardLocalWrites: service.DiscardLocalWrites,
-		methodConfirmPair:        service.ConfirmPair,
-	} {
-		addMethod(r, method, func(ctx context.Context, _ empty, _ progressFunc) (empty, error) {
-			return empty{}, action(ctx)
-		})
-	}
-	return r
-}
-
-func addMethod[Argument, Result any](r router, method string, call func(context.Context, Argument, progressFunc) (Result, error)) {
-	r.HandleFunc(http.MethodPost+" "+pathPrefix+method, func(writer http.ResponseWriter, request *http.Request) {
-		var argument Argument
-		if err := decodeArgument(writer, request, &argument); err != nil {
-			http.Error(writer, fmt.Sprintf("invalid argument of %s: %v", method, err), http.StatusBadRequest)
+// newHandler returns the handler of m. serverContext ends when the server closes.
+func newHandler(serverContext context.Context, m method) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		argument := reflect.New(m.argumentType)
+		if err := admitRequest(writer, request, m, argument.Interface()); err != nil {
+			writeRefusal(writer, err)
 			return
 		}
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		defer context.AfterFunc(r.serverContext, cancel)()
+		defer context.AfterFunc(serverContext, cancel)()
 		ctx = callContext{ctx, cancel}
 
 		var latest atomic.Pointer[admin.Progress]
 		last := make(chan message, 1)
 		go func() {
-			finishAudit := BeginAudit(ctx, slog.Default(), method, argument)
-			result, err := awaitOutcome(r.serverContext, func() (result Result, err error) {
+			finishAudit := func(error) {}
+			if !m.isReadOnly {
+				finishAudit = BeginAudit(ctx, slog.Default(), m.name, argument.Interface())
+			}
+			result, err := awaitOutcome(serverContext, func() (any, error) {
 				if ctx.Err() != nil {
-					return result, admin.ErrCancelled
+					return nil, admin.ErrCancelled
 				}
-				return call(ctx, argument, func(progress admin.Progress) { latest.Store(&progress) })
+				return m.invoke(ctx, argument.Elem(), func(progress admin.Progress) { latest.Store(&progress) })
 			})
 			finishAudit(err)
 			last <- newLastMessage(result, err)
 		}()
-		streamMessages(writer, &latest, last, cancel)
-	})
+		if request.TLS == nil || request.Header.Get("Accept") == streamType {
+			streamMessages(writer, &latest, last, cancel)
+		} else {
+			writeSoleMessage(writer, <-last)
+		}
+	}
+}
+
+// admitRequest decodes the argument of a request that the caller may make. It audits the others.
+func admitRequest(writer http.ResponseWriter, request *http.Request, m method, argument any) error {
+	ctx := request.Context()
+	err := checkRole(ctx, m, nil)
+	if err == nil {
+		if err := decodeArgument(writer, request, argument); err != nil {
+			return admin.Errorf(admin.InvalidRequest, "invalid argument of %s: %w", m.name, err)
+		}
+		err = checkRole(ctx, m, argument)
+	}
+	if err != nil {
+		nameCaller(ctx, slog.Default()).Log(ctx, logging.LevelAudit, "command refused", "command", m.name, "error", err)
+	}
+	return err
+}
+
+// callContext is the context of a call. net/http notices a closed connection only some time after the fact, and after
+// a pause of this process a call could overtake that. So Err also asks the kernel.
+type callContext struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func (c callContext) Err() error {
+	if c.Context.Err() == nil && socket.IsClosed(getConnection(c).(syscall.Conn)) {
+		c.cancel()
+	}
+	return c.Context.Err()
 }
 
 // awaitOutcome returns the result of call, or errAbandoned if call outlasts the end of serverContext by closeTimeout.
-func awaitOutcome[Result any](serverContext context.Context, call func() (Result, error)) (Result, error) {
-	var result, zero Result
+func awaitOutcome(serverContext context.Context, call func() (any, error)) (any, error) {
+	var result any
 	done := make(chan error, 1)
 	go func() {
 		var err error
@@ -199,21 +172,17 @@ func awaitOutcome[Result any](serverContext context.Context, call func() (Result
 		select {
 		case err = <-done:
 		case <-time.After(closeTimeout):
-			return zero, errAbandoned
+			return nil, errAbandoned
 		}
 	}
 	if serverContext.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, admin.ErrCancelled)) {
-		err = errors.New("the node is shutting down")
+		err = admin.Errorf(admin.Unavailable, "the node is shutting down")
 	}
 	return result, err
 }
 
 // decodeArgument rejects unknown fields, so that an older node never ignores an option such as dry_run.
 func decodeArgument(writer http.ResponseWriter, request *http.Request, argument any) error {
-	controller := http.NewResponseController(writer)
-	if err := controller.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return err
-	}
 	body := http.MaxBytesReader(writer, request.Body, maxRequestBytes)
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
@@ -224,7 +193,7 @@ func decodeArgument(writer http.ResponseWriter, request *http.Request, argument 
 	if _, err := io.Copy(io.Discard, body); err != nil {
 		return err
 	}
-	return controller.SetReadDeadline(time.Time{})
+	return http.NewResponseController(writer).SetReadDeadline(time.Time{})
 }
 
 func newLastMessage(result any, err error) message {
@@ -234,13 +203,26 @@ func newLastMessage(result any, err error) message {
 	}
 	if err != nil {
 		last.Error = new(err.Error())
+		last.Code, _ = admin.GetErrorCode(err)
 	}
 	return last
 }
 
+func writeRefusal(writer http.ResponseWriter, err error) {
+	writeSoleMessage(writer, newLastMessage(nil, err))
+}
+
+func writeSoleMessage(writer http.ResponseWriter, last message) {
+	writer.Header().Set("Content-Type", "application/json")
+	// Both fail only if the caller is gone.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(idleTimeout))
+	writer.WriteHeader(httpStatuses[last.Code])
+	_ = json.NewEncoder(writer).Encode(last)
+}
+
 // streamMessages returns once the call has returned. A failed write cancels the call.
 func streamMessages(writer http.ResponseWriter, latest *atomic.Pointer[admin.Progress], last <-chan message, cancelCall func()) {
-	writer.Header().Set("Content-Type", "application/x-ndjson")
+	writer.Header().Set("Content-Type", streamType)
 	controller, encoder := http.NewResponseController(writer), json.NewEncoder(writer)
 	ticker := time.NewTicker(messageInterval)
 	defer ticker.Stop()

@@ -36,6 +36,8 @@ type groupKey struct {
 // matter. A coarse repaired report supersedes nothing. An acceptance counts as a repair
 // here, and is still listed as not repaired. An unrepaired Undecided supersedes NoGoodCopy
 // in the same way, since it has found a copy that may be good.
+//
+// Only here the order matters: an unrepaired NoGoodCopy without a node repeats a stored one that names a node.
 type Set struct {
 	volumes                      map[string][]*group
 	reportCount, unrepairedCount int
@@ -91,7 +93,9 @@ func (s *Set) addReport(report Report) (isFresh bool) {
 	} else {
 		superseded := spanList{spans: []span{added}}
 		for _, part := range s.subtractSuperseded(key, added) {
-			isFresh = s.insertSpan(key, part) || isFresh
+			for _, unreported := range s.subtractRepeats(key, part) {
+				isFresh = s.insertSpan(key, unreported) || isFresh
+			}
 			superseded.updateRange(part.offset, part.end, func(part span, _ bool) (span, bool) { return part, false })
 		}
 		for _, part := range superseded.spans {
@@ -106,6 +110,25 @@ func (s *Set) addReport(report Report) (isFresh bool) {
 	}
 	s.enforceBound()
 	return isFresh
+}
+
+// subtractRepeats returns the parts of unrepaired, which has key, that repeat no report with a node. It advances the time
+// of those that do. A sole node that reads a bad block again cannot tell whether its copy is damaged or has missed a write.
+func (s *Set) subtractRepeats(key groupKey, unrepaired span) []span {
+	remaining := spanList{spans: []span{unrepaired}}
+	for _, named := range s.volumes[key.volume] {
+		if key.cause != NoGoodCopy || key.hasNode || named.cause != NoGoodCopy || !named.hasNode || named.isSettled {
+			continue
+		}
+		s.updateGroup(named, unrepaired, func(part span, isPresent bool) (span, bool) {
+			if isPresent && !part.isCoarse && !unrepaired.isCoarse {
+				part.time = getLaterTime(part.time, unrepaired.time)
+				remaining.updateRange(part.offset, part.end, func(part span, _ bool) (span, bool) { return part, false })
+			}
+			return part, isPresent
+		})
+	}
+	return remaining.spans
 }
 
 // keepReadError lists a superseded read error as repaired. The repair's own report may name only the other node.

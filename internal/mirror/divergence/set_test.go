@@ -115,3 +115,16 @@ func TestRepairOfOtherNodeKeepsReadError(t *testing.T) {
 	require.Equal(t, []Report{ended, repair, lasting}, mergeReports(readError, repair))
 	require.Equal(t, []Report{ended, repair, lasting}, mergeReports(repair, readError))
 }
+
+func TestNoGoodCopyWithoutNodeRepeatsOneWithNode(t *testing.T) {
+	newFailure := func(first, count int64, second int, node *block.NodeID) Report {
+		report := newReport(first, count, second, false)
+		report.Cause, report.DamagedNode = NoGoodCopy, node
+		return report
+	}
+	node := new(block.NodeA)
+	require.Equal(t, []Report{newFailure(4, 1, 2, nil), newFailure(5, 1, 2, node), newFailure(6, 1, 2, nil)},
+		mergeReports(newFailure(5, 1, 1, node), newFailure(4, 3, 2, nil)))
+	reports := mergeReports(newFailure(5, 1, 1, node), newReport(5, 1, 2, true), newFailure(5, 1, 3, nil))
+	require.Contains(t, reports, newFailure(5, 1, 3, nil), "a repair has ended the first report")
+}

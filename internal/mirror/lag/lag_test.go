@@ -11,8 +11,6 @@ import (
 const (
 	step         = 5 * time.Millisecond
 	tickInterval = 100 * time.Millisecond
-	// maxInFlightCount is that of 40 guests with 128 requests each.
-	maxInFlightCount = 5120
 )
 
 var cost = GetCost(4096)
@@ -33,20 +31,24 @@ type model struct {
 	dueWriteCount, dueReadCount float64
 	queues                      [2][]*request
 	inFlightCount               int
-	isProbing                   bool
-	probeCount                  int
-	sample                      Sample
+	maxInFlightCount            int
+	isHandicapped               [2]bool
+	trialTime                   time.Duration
+	// isLinkSlow means that the Remote rate is that of the link.
+	isLinkSlow, hasDiskPauses bool
+	sample                    Sample
 }
 
 func newModel() *model {
 	m := &model{Detector: Detector{Limit: time.Second}, now: time.Hour, rates: [2]float64{40e3, 40e3}, writeRate: 20e3}
+	m.maxInFlightCount = 40 * 128
 	m.run(time.Second)
 	return m
 }
 
 func (m *model) startRequests() {
 	m.dueWriteCount, m.dueReadCount = m.dueWriteCount+m.writeRate*step.Seconds(), m.dueReadCount+m.readRate*step.Seconds()
-	for !m.isProbing && m.inFlightCount < maxInFlightCount && max(m.dueWriteCount, m.dueReadCount) >= 1 {
+	for m.inFlightCount < m.maxInFlightCount && max(m.dueWriteCount, m.dueReadCount) >= 1 {
 		r := &request{beganAt: m.now, isRead: m.dueReadCount*m.writeRate > m.dueWriteCount*m.readRate}
 		m.inFlightCount++
 		r.isPending, m.queues[Local] = [2]bool{true, !r.isRead}, append(m.queues[Local], r)
@@ -62,6 +64,9 @@ func (m *model) startRequests() {
 func (m *model) finishRequests(index int) {
 	for m.credits[index] += m.rates[index] * step.Seconds(); m.credits[index] >= 1 && len(m.queues[index]) > 0; m.credits[index]-- {
 		r := m.queues[index][0]
+		if m.isHandicapped[index] && !r.isRead {
+			m.credits[index] -= handicapFactor - 1
+		}
 		m.queues[index], r.isPending[index] = m.queues[index][1:], false
 		switch {
 		case r.isPending[1-index]:
@@ -91,12 +96,20 @@ func (m *model) run(duration time.Duration) (finding Finding, behind Copy, elaps
 					m.sample.Backlogs[index].Add(Backlog{Age: m.now - r.beganAt, Count: 1, Cost: cost})
 				}
 			}
+			m.sample.Disks[index].IsHandicapped = m.isHandicapped[index]
+			if len(queue) > 0 && (Copy(index) == Local || !m.isLinkSlow) {
+				m.sample.Disks[index].Delay = (m.now - queue[0].beganAt).Truncate(tickInterval)
+			}
+		}
+		if !m.isLinkSlow {
+			m.sample.RemoteQueueLength = len(m.queues[Remote])
+		} else if m.hasDiskPauses && m.now%time.Second == 0 {
+			m.sample.RemoteQueueLength, m.sample.Disks[Remote].Delay = len(m.queues[Remote]), tickInterval
 		}
 		finding, behind = m.Observe(m.now, m.sample)
-		if finding == NeedsProbe {
-			m.probeCount++
+		if m.sample, m.isHandicapped = (Sample{}), [2]bool{}; finding == NeedsTrial {
+			m.isHandicapped[behind.GetOther()], m.trialTime = true, m.trialTime+tickInterval
 		}
-		m.sample, m.isProbing = Sample{}, finding == NeedsProbe || m.isProbing && m.HasBacklog()
 	}
 	return finding, behind, elapsed
 }
@@ -121,13 +134,36 @@ func TestDiskAtATenthOfItsRateIsSlow(t *testing.T) {
 	}
 }
 
-func TestDiskThatBecomesSlowUnderLowLoadIsFoundByAProbe(t *testing.T) {
+func TestDiskThatBecomesSlowUnderLowLoadIsSlow(t *testing.T) {
 	for _, slow := range []Copy{Local, Remote} {
 		m := newModel()
 		m.writeRate, m.rates[slow] = 2500, 2e3
 		m.requireFinding(t, Slow, slow, 30*time.Second)
-		require.Equal(t, 1, m.probeCount)
 	}
+}
+
+// The buffer pool and the congestion windows keep most of the guests' queue in front of the mirror.
+func TestDiskBehindABoundedQueueIsSlow(t *testing.T) {
+	for _, slow := range []Copy{Local, Remote} {
+		m := newModel()
+		m.maxInFlightCount, m.rates[slow] = 600, 4e3
+		m.requireFinding(t, Slow, slow, 4*time.Second)
+	}
+}
+
+func TestSaturatedLinkIsNoFault(t *testing.T) {
+	for _, count := range []int{300, 5000} {
+		m := newModel()
+		m.maxInFlightCount, m.rates[Remote], m.isLinkSlow, m.hasDiskPauses = count, 15e6/float64(cost), true, true
+		m.requireNoFault(t, time.Minute)
+	}
+}
+
+func TestLinkThatHardlyMovesDataIsSlow(t *testing.T) {
+	m := newModel()
+	m.rates[Remote], m.isLinkSlow = 100, true
+	m.requireFinding(t, Slow, Remote, 8*time.Second)
+	require.False(t, m.IsDiskDelayed(m.now))
 }
 
 func TestHangIsFoundWithinTheLimit(t *testing.T) {
@@ -174,8 +210,9 @@ func TestOverloadAndEquallySlowDisksAreNoFault(t *testing.T) {
 		m.rates = [2]float64{rate, rate * (0.5 + 0.5*random.Float64())}
 		random.Shuffle(2, func(x, y int) { m.rates[x], m.rates[y] = m.rates[y], m.rates[x] })
 		m.writeRate, m.dueWriteCount, m.dueReadCount = rate*[]float64{0.1, 0.7, 1, 1.5, 10}[random.IntN(5)], 0, 0
+		m.maxInFlightCount = []int{300, 40 * 128}[random.IntN(2)]
 		m.readRate = m.writeRate * []float64{0, 0.3}[random.IntN(2)]
 		m.requireNoFault(t, time.Duration(random.Int64N(int64(time.Minute))))
 	}
-	require.Less(t, m.probeCount, 15)
+	require.Less(t, m.trialTime, time.Minute)
 }

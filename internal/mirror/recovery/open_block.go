@@ -24,8 +24,10 @@ type OpenCopy struct {
 	Content      checksum.Sum
 	IsUnreadable bool
 	// IsBad means that the block is in the replica's set of bad blocks.
-	IsBad  bool
-	Record RecordState
+	IsBad bool
+	// IsReplaced means that the image is not the one that the write was changing. It is no previous or torn copy.
+	IsReplaced bool
+	Record     RecordState
 	// Expected is the checksum in the node's table: the one from before the record, or with Closed its result.
 	Expected checksum.Sum
 }
@@ -70,7 +72,8 @@ type OpenDecision struct {
 // DecideOpenBlock is table B.
 func DecideOpenBlock(b OpenBlock) OpenDecision {
 	newSum, previousSum := b.getNewSum(), b.getPreviousSum()
-	newSource, previousSource := b.findCopy(newSum), b.findCopy(previousSum)
+	newSource := slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.has(newSum) })
+	previousSource := slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.has(previousSum) && !c.IsReplaced })
 	isClosed := slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Closed })
 	isBad := slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsBad })
 	switch {
@@ -113,18 +116,18 @@ func (b OpenBlock) getPreviousSum() checksum.Sum {
 	return b.Copies[len(b.Copies)-1-writer].Expected
 }
 
-func (b OpenBlock) findCopy(sum checksum.Sum) int {
-	return slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return !c.IsUnreadable && c.Content == sum })
-}
+func (c OpenCopy) has(sum checksum.Sum) bool { return !c.IsUnreadable && c.Content == sum }
+
+func (c OpenCopy) isWriter() bool { return c.Record == Logged && !c.IsReplaced }
 
 // findWriter returns the first node that did not adopt the record, or else the primary.
 func (b OpenBlock) findWriter() int {
-	return max(0, slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Logged }))
+	return max(0, slices.IndexFunc(b.Copies, OpenCopy.isWriter))
 }
 
 // findTornCopy is findWriter, except that a blank copy yields to another writer's.
 func (b OpenBlock) findTornCopy() int {
-	index := slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Logged && c.Content != checksum.Zero })
+	index := slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.isWriter() && c.Content != checksum.Zero })
 	if index < 0 {
 		return b.findWriter()
 	}

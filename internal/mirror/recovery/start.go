@@ -20,7 +20,8 @@ type Start struct {
 	// HasWitnessRecord is false if the witness is known to have no record of the pair.
 	HasWitnessRecord bool
 
-	// IsLogIntact is false if the log is lost, has a gap, or has already been found to be rolled back.
+	// IsLogIntact is false if the log is lost, has a gap, shows a later condition than the state files, or has already
+	// been found to be rolled back.
 	IsLogIntact bool
 	// HasKnownPositions is false if the log ends before a position that the run directory, the connected peer or the
 	// witness knows to be durable.

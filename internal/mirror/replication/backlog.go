@@ -10,6 +10,9 @@ import (
 func (v *Volume) MeasureBacklog() (sample lag.Sample) {
 	now := v.Now()
 	for _, op := range v.primary.started {
+		if op.header.Type == wire.Zero {
+			sample.ZeroCost += lag.GetCost(op.header.Blocks.Count * block.Size)
+		}
 		if !op.isMirrored || op.header.Type != wire.Write || v.primary.isRestarting {
 			continue
 		}
@@ -22,6 +25,11 @@ func (v *Volume) MeasureBacklog() (sample lag.Sample) {
 		}
 	}
 	sample.ReadCost, sample.WriteCost = v.completedCosts[block.OpRead], v.completedCosts[block.OpWrite]
-	v.completedCosts = [2]int64{}
+	sample.ZeroCost += v.completedCosts[block.OpZero]
+	clear(v.completedCosts[:])
 	return sample
 }
+
+// CountAppliedWrites returns the number of the primary's writes that have arrived whole, and wait for this node's disk.
+// Any goroutine may call it.
+func (v *Volume) CountAppliedWrites() int { return int(v.appliedCount.Load()) }

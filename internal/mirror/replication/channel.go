@@ -112,7 +112,6 @@ func (c *channel) flush() {
 }
 
 func (c *channel) handleInbox() {
-	c.volume.workingSet.Load()
 	c.mutex.Lock()
 	events := c.inbox
 	c.inbox = c.spare[:0]

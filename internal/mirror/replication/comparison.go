@@ -33,8 +33,12 @@ type comparison struct {
 	isFirstCopy bool
 	// hasReplacedImage marks the sides whose dirty set has every block for that reason.
 	hasReplacedImage [2]bool
+	// wasOutdated marks the sides whose condition was Outdated at the connection, even if the other is not current.
+	wasOutdated [2]bool
 	// followsPromotion means that an operator has discarded the content of the peer.
 	followsPromotion bool
+	// needsBitmaps means that the peer may lack one of the bitmaps of changed extents.
+	needsBitmaps bool
 	// unsynced holds the blocks that may differ, which keep the pair from being in sync.
 	unsynced rangeset.Set
 	// deferred holds the blocks that stay open or dirty beyond the resync, because a copy is unreadable.
@@ -50,6 +54,10 @@ func newComparison(own *replica.Replica, join Join) comparison {
 	c.followsPromotion, c.isFirstCopy = join.followsPromotion, needsFirstCopy(join.Own) || needsFirstCopy(join.Peer)
 	c.hasReplacedImage[local] = join.Own.Condition == volumestate.ImageReplaced
 	c.hasReplacedImage[remote] = join.Peer.Condition == volumestate.ImageReplaced
+	c.wasOutdated = [2]bool{join.Own.Condition == volumestate.Outdated, join.Peer.Condition == volumestate.Outdated}
+	// The peer may have deleted its bitmaps since its summary.
+	bitmaps := own.GetBitmaps()
+	c.needsBitmaps = bitmaps != join.Peer.Bitmaps || !join.AreBothCurrent() && bitmaps != volumestate.Bitmaps{}
 	if join.wereBothCurrent {
 		c.listedPosition = join.GetSeriesStart()
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
@@ -34,7 +35,7 @@ type Join struct {
 	// IsUnused means that no guest has used the volume, so no replica lacks a write.
 	IsUnused         bool
 	followsPromotion bool
-	// wereBothCurrent is AreBothCurrent before WithOfflineImages.
+	// wereBothCurrent is haveBothCurrentLogs before WithOfflineImages.
 	wereBothCurrent bool
 	// discardedPosition is the PeerPosition that AfterPromotion has removed.
 	discardedPosition replica.Position
@@ -53,8 +54,9 @@ func getRole(own, peer *replica.Summary, isListed bool) recovery.PeerRole {
 
 func (j Join) getRoles() [2]recovery.PeerRole {
 	roles := [2]recovery.PeerRole{local: getRole(j.Own, j.Peer, j.IsListed), remote: getRole(j.Peer, j.Own, j.IsPeerListed)}
+	isReplaced := j.findBesideCurrent(volumestate.OutdatedAndReplaced)
 	for s, isOutdated := range j.findOutdated() {
-		if isOutdated {
+		if isOutdated || isReplaced[s] {
 			roles[side(s).getOpposite()] = recovery.PeerListed
 		}
 	}
@@ -83,6 +85,17 @@ func (j Join) HasSource() bool {
 // AreBothCurrent reports that both replicas are known to hold every acknowledged write.
 func (j Join) AreBothCurrent() bool {
 	return getRole(j.Own, j.Peer, j.IsListed) == recovery.PeerListed && getRole(j.Peer, j.Own, j.IsPeerListed) == recovery.PeerListed
+}
+
+// haveBothCurrentLogs reports that both logs count in table B. One image may have been replaced, since only its
+// log may show a write that a restore of the other node has undone.
+func (j Join) haveBothCurrentLogs() bool {
+	hasLostOnlyImage := func(own, peer *replica.Summary) bool {
+		hasConditions := own.Condition == volumestate.ImageReplaced && peer.Condition == volumestate.Current
+		return hasConditions && j.IsListed && j.IsPeerListed && !own.IsRolledBack(peer) && !peer.IsRolledBack(own) &&
+			!faultpoint.IsActive("replaced-image-hides-log")
+	}
+	return j.AreBothCurrent() || hasLostOnlyImage(j.Own, j.Peer) || hasLostOnlyImage(j.Peer, j.Own)
 }
 
 // AfterPromotion returns j for a pair in which this node, or else its peer, was forcibly promoted.
@@ -114,6 +127,8 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 		err = v.SetCondition(t, volumestate.RolledBack)
 	case join.AreBothCurrent(), join.wereBothCurrent:
 		err = v.Replica.Adopt(t, join.Peer)
+	default:
+		err = v.Replica.CloseUnprovenRecords(t)
 	}
 	if err == nil {
 		err = v.joinOutdated(t, join)
@@ -125,6 +140,9 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 		if join.takesPeerAttachment() {
 			v.Replica.SetAttachment(join.GetSeriesStart(), join.Peer.Attachment.Value)
 		}
+		if !join.IsListed { // It may have missed records. FinishMerge copies the bitmaps of the primary.
+			v.Replica.ForgetBitmaps()
+		}
 		v.Replica.StartSharedSeries(join.GetSeriesStart())
 		err = t.AwaitError(v.Replica.Sync)
 	}
@@ -135,7 +153,7 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 func (v *Volume) SetCondition(t *task.Task, condition volumestate.Condition) error {
 	v.primary.restart()
 	v.awaitPreviousLink(t)
-	err := v.Replica.SetCondition(t, condition)
+	err := v.storeCondition(t, condition)
 	v.resume()
 	return err
 }
@@ -161,7 +179,6 @@ func (v *Volume) AttachPrimary(link *Link, join Join) {
 	}
 	v.comparison, v.hasInheritedRecords = newComparison(v.Replica, join), true
 	v.linkCount++
-	v.updateWorkingSet()
 	v.primary.restart()
 	v.resume()
 }
@@ -174,7 +191,6 @@ func (v *Volume) Detach() {
 	l, c, s := v.link, v.caller, v.secondary
 	v.wasTarget = c != nil && v.comparison.roles[local] != recovery.PeerListed
 	v.link, v.caller, v.secondary, v.comparison = nil, nil, nil, comparison{}
-	v.updateWorkingSet()
 	l.close(c != nil && c.hasWrites())
 	if c != nil {
 		v.peerExpectedUntil = v.Now() + peerReturnPeriod
@@ -206,10 +222,29 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 	v.activeCount++
 	defer v.endActivity()
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
+	batch, runCount := new(rangeset.Set), 0
+	for run := range v.comparison.compared.Clone().Runs(v.GetBlocks()) {
+		batch.Add(run)
+		if runCount++; runCount%maxSavedRunCount == 0 {
+			if err := v.saveCompared(t, c, batch); err != nil {
+				return err
+			}
+			batch = new(rangeset.Set)
+		}
+	}
+	return v.saveCompared(t, c, batch)
+}
+
+// maxSavedRunCount bounds the time for which saveCompared occupies the volume's loop.
+const maxSavedRunCount = 2048
+
+// saveCompared is SaveProgress for those blocks of compared that still count as compared. It changes compared.
+func (v *Volume) saveCompared(t *task.Task, c *caller, compared *rangeset.Set) error {
+	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
 	if c == nil || c.isDetached() {
 		return errLinkLost
 	}
-	compared := v.comparison.compared.Clone()
+	compared.RetainSet(&v.comparison.compared)
 	position, err := v.advancePeer(t, c, 0)
 	if err != nil {
 		return err
@@ -244,7 +279,6 @@ func (v *Volume) reservePosition() replica.Position {
 	if v.link == nil && !v.hasOwnSeries {
 		v.hasOwnSeries = true
 		v.Replica.StartOwnSeries()
-		v.updateWorkingSet()
 	}
 	v.Replica.Reach(v.Replica.GetPosition() + 1)
 	return v.Replica.GetPosition()
@@ -255,7 +289,16 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 	if v.link == nil {
 		return ErrNoLink // The node may have written alone since.
 	}
+	if v.comparison.needsBitmaps && !faultpoint.IsActive("resync-omits-bitmaps") {
+		if err := v.sendBitmaps(t, allExtents); err != nil {
+			return err
+		}
+	}
 	t.WaitUntil(&v.changed, func() bool { return !v.isOutdating })
+	if !faultpoint.IsActive("resync-ends-during-outdating") {
+		v.conditionLock.Lock(t)
+		defer v.conditionLock.Unlock()
+	}
 	if v.hasOutdatedReplica() {
 		return nil // Only ReadmitReplica ends that.
 	}

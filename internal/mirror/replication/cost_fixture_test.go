@@ -17,7 +17,7 @@ import (
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/replica"
-	"twindisk/internal/storage/replica/replicatest"
+	"twindisk/test/support/replicatest"
 )
 
 const nullVolumeBytes = 100 << 30

@@ -18,9 +18,10 @@ func (v *Volume) Size() int64 { return v.guestSize.Load() }
 
 // Admit implements block.Device.
 func (v *Volume) Admit(request *block.Request) bool {
-	v.workingSet.Load()
 	op := v.prepareOperation(request)
-	v.AnnounceWork(op.claim.Size)
+	if !request.IsBackground {
+		v.AnnounceWork(op.claim.Size)
+	}
 	if request.BypassesPool {
 		op.data = request.Data
 		return true
@@ -46,7 +47,9 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 	op.claim.Size = 0
 	if request.Op == block.OpFlush {
 		op.header.Type = wire.Flush
-		v.account.ResetWindow()
+		if !op.isSharedFlush() {
+			v.account.ResetWindow()
+		}
 		return op
 	}
 	op.header.Blocks = block.FindBlocks(request.Offset, request.Length)
@@ -199,8 +202,10 @@ func (v *Volume) completePart(op *operation, err error) {
 		op.awaitsRecipient = false
 		return
 	}
-	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
+	if op.request.Op == block.OpRead && !op.request.IsBackground || op.request.Op == block.OpWrite {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
+	}
+	if op.request.Op <= block.OpZero {
 		v.completedCosts[op.request.Op] += lag.GetCost(op.request.Length)
 	}
 	switch {

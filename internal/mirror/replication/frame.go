@@ -23,8 +23,8 @@ type frame struct {
 	isDiscarded bool
 
 	sums [wire.MaxBlockCount]checksum.Sum
-	// attachment is the payload of an Advance.
-	attachment block.AttachmentValue
+	// body is the payload of an Advance or a Bitmap.
+	body []byte
 }
 
 // payloadState is the progress of a frame's payload.
@@ -51,7 +51,7 @@ func (s *Shared) freeFrame(f *frame) {
 	if f.buffer != nil {
 		s.Pool.Put(f.buffer)
 	}
-	f.buffer, f.channel, f.request, f.isDiscarded = nil, nil, nil, false
+	f.buffer, f.body, f.channel, f.request, f.isDiscarded = nil, nil, nil, nil, false
 	framePool.Put(f)
 }
 

@@ -15,9 +15,16 @@ import (
 // as a torn write. So the first flush applies table B to them before it is acknowledged.
 
 // needsRecovery reports that op is a guest's flush after a start or a connection, or beside an outdated replica.
+// The flush that closes the writes of an outdated primary counts too, since their link may have ended.
 func (op *operation) needsRecovery() bool {
-	v, isGuestFlush := op.volume, op.header.Type == wire.Flush && !op.request.IsBarrier
-	return isGuestFlush && !op.isPrepared && (v.hasInheritedRecords || v.IsMirroringOutdated())
+	switch v := op.volume; {
+	case op.header.Type != wire.Flush || op.isPrepared:
+		return false
+	case op.request.IsBarrier:
+		return op.isSharedFlush() && v.hasInheritedRecords && !faultpoint.IsActive("shared-flush-skips-inherited-records")
+	default:
+		return v.hasInheritedRecords || v.IsMirroringOutdated()
+	}
 }
 
 // completeAfterRecovery is completePart for a flush that has ended on both nodes, and that holds no lock.

@@ -59,7 +59,9 @@ type operationState struct {
 	holdsLock, inSendOrder bool
 	// logEnd is what the witness must hold before a sole node acknowledges a flush.
 	logEnd wal.Offset
-	isFUA  bool
+	// closedPosition is what the peer must have closed before an outdated primary acknowledges a write.
+	closedPosition replica.Position
+	isFUA          bool
 	// isPrepared means that a flush has passed completeAfterRecovery.
 	isPrepared bool
 	// failedDecisionCount counts the decisions that have left an open record under the write.

@@ -31,12 +31,14 @@ var (
 	errPeerImage = errors.New("the peer's image cannot be written")
 )
 
-// outdating is a Volume's part of this file. It describes the current link.
+// outdating is a Volume's part of this file. It describes the latest link.
 type outdating struct {
 	// isOutdated marks the side whose replica both nodes have recorded as outdated, if any.
 	isOutdated [2]bool
 	// During either change no attempt starts, and during isOutdating the failed ones wait.
 	isOutdating, isReadmitting bool
+	// conditionLock orders storeOutdated and FinishMerge, which the secondary receives on different connections.
+	conditionLock task.Mutex
 }
 
 func (v *Volume) hasOutdatedReplica() bool { return v.isOutdated[local] || v.isOutdated[remote] }
@@ -103,7 +105,9 @@ func (v *Volume) storeOnBothNodes(t *task.Task, c *caller, isOutdated [2]bool, f
 			return errLinkLost
 		case faultpoint.IsActive("outdate-only-in-memory"):
 		case s == local:
+			v.conditionLock.Lock(t)
 			err = v.handleDiskError(v.storeOutdated(t, isOutdated))
+			v.conditionLock.Unlock()
 		default:
 			_, err = v.advancePeer(t, c, wire.EncodeOutdated(isOutdated[local], isOutdated[remote]))
 		}
@@ -124,15 +128,24 @@ func (v *Volume) storeOutdated(t *task.Task, isOutdated [2]bool) error {
 	case isOutdated[local]:
 		return v.Replica.SetCondition(t, volumestate.Outdated)
 	case v.IsOutdated():
-		return v.Replica.SetCondition(t, volumestate.Current)
+		return v.storeCondition(t, volumestate.Current)
 	}
 	return v.Replica.SetPeerOutdated(t, isOutdated[remote])
+}
+
+// storeCondition is Replica.SetCondition. isOutdated outlasts its link, and must not describe a replica that may serve alone.
+func (v *Volume) storeCondition(t *task.Task, condition volumestate.Condition) error {
+	err := v.Replica.SetCondition(t, condition)
+	v.isOutdated[local] = v.isOutdated[local] && (v.IsOutdated() || faultpoint.IsActive("current-replica-counts-as-outdated"))
+	return err
 }
 
 // handleOutdated is the secondary's part of storeOnBothNodes.
 func (s *secondary) handleOutdated(t *task.Task, argument uint64) error {
 	var isOutdated [2]bool
 	isOutdated[remote], isOutdated[local] = wire.DecodeOutdated(argument)
+	s.volume.conditionLock.Lock(t)
+	defer s.volume.conditionLock.Unlock()
 	err := s.volume.storeOutdated(t, isOutdated)
 	if err == nil {
 		s.volume.isOutdated = isOutdated
@@ -211,6 +224,24 @@ func (v *Volume) storeCurrentPosition(t *task.Task, c *caller, outdated side) er
 	return err
 }
 
+// readMissedBlocks serves the read of an outdated primary in one round trip, without its image, and reports whether it has.
+// That is row 3 of table C for the current replica. The copy is left to the resync, and any other row to a Job.
+func (v *Volume) readMissedBlocks(t *task.Task, c *caller, op *operation) bool {
+	blocks := op.readBlocks
+	if c == nil || !v.isOutdated[local] || !v.comparison.unsynced.Overlaps(blocks) || op.hasReadError || v.mergesUndecidedBlock(op) {
+		return false
+	}
+	if fetchInto(t, c, blocks, wire.Checked, op.readBuffer) != nil {
+		return false
+	}
+	isUnexplained := func(index int64) bool {
+		sets := v.Replica.GetSets()
+		return !v.comparison.unsynced.Contains(index) || !sets.Dirty.Contains(index) && !sets.Open.Contains(index)
+	}
+	hasDifference := slices.ContainsFunc(v.Replica.FindMismatches(t, blocks, op.readBuffer), isUnexplained)
+	return !hasDifference && v.caller == c && !v.overlapsOpenRecord(blocks)
+}
+
 // noteMissed follows a write of blocks that the outdated replica lacks.
 func (v *Volume) noteMissed(blocks rangeset.Range) {
 	if !faultpoint.IsActive("missed-write-stays-synced") {
@@ -234,7 +265,7 @@ func (r *reconciliation) tryOutdate(t *task.Task, s side) bool {
 	return isOutdated
 }
 
-// skipFailedImage follows the examination. What an image can neither read nor sync counts as missed, and not as damage.
+// skipFailedImage follows the examination. What an outdated image cannot sync counts as unreadable and missed.
 func (r *reconciliation) skipFailedImage(t *task.Task) error {
 	v := r.volume
 	isVolatile := func(s side) bool {
@@ -245,20 +276,27 @@ func (r *reconciliation) skipFailedImage(t *task.Task) error {
 			r.tryOutdate(t, s)
 		}
 		for index := range r.copies[s] {
-			if found := &r.copies[s][index]; v.isOutdated[s] && r.checkLink() == nil && (found.IsUnreadable || found.MayBeVolatile) {
-				found.IsUnreadable, found.IsDirty, found.MayBeVolatile = true, true, false
-				v.noteMissed(rangeset.Range{First: r.job.Blocks.First + int64(index), Count: 1})
+			found, single := &r.copies[s][index], rangeset.Range{First: r.job.Blocks.First + int64(index), Count: 1}
+			switch {
+			case !v.isOutdated[s] || r.checkLink() != nil:
+			case !found.IsDirty && found.OpenPosition == 0 && !v.comparison.isListed(single) &&
+				!faultpoint.IsActive("bad-sector-counts-as-missed"):
+				found.MayBeVolatile = false // Its last write is durable, so table C reports any damage.
+			case found.IsUnreadable || found.MayBeVolatile:
+				found.IsUnreadable, found.IsDirty, found.MayBeVolatile = true, true, !found.IsUnreadable
+				v.noteMissed(single)
 			}
 		}
 	}
 	return r.checkLink()
 }
 
-// wasListedFor reports that the outdated replica was current at the connection that has inherited the record of b. Its
-// log and its payloads then still count in table B, since only they may show that the other node was restored.
+// wasListedFor reports that the outdated or replaced replica had a current log at the connection that has inherited the
+// record of b. That and its payloads then count in table B, since only they may show that the other node was restored.
 func (r *reconciliation) wasListedFor(b *examinedBlock) bool {
 	v := r.volume
-	return v.isOutdated[b.sides[1]] && b.copies[b.sides[0]].OpenPosition < v.comparison.listedPosition
+	hasLog := v.isOutdated[b.sides[1]] || v.comparison.hasReplacedImage[b.sides[1]]
+	return hasLog && b.copies[b.sides[0]].OpenPosition < v.comparison.listedPosition
 }
 
 // outdatesFailedImage reports that err, the result of run, is the failure of a replica that is outdated afterwards.
@@ -350,7 +388,8 @@ func (v *Volume) AcceptMissedWrites(t *task.Task) error {
 	}
 	v.shared.BeforeRepair(t, []divergence.Report{report})
 	v.report([]divergence.Report{report})
-	return v.Replica.SetCondition(t, volumestate.Current)
+	v.Replica.ForgetBitmaps()
+	return v.storeCondition(t, volumestate.Current)
 }
 
 // WithOfflineImages returns j with the condition Outdated for a replica whose image is offline, if the other can stand in.
@@ -363,15 +402,18 @@ func (j Join) WithOfflineImages() Join {
 			own.Condition = volumestate.Outdated
 		}
 	}
-	j.wereBothCurrent = j.AreBothCurrent()
+	j.wereBothCurrent = j.haveBothCurrentLogs()
 	j.Own, j.Peer = &summaries[local], &summaries[remote]
 	return j
 }
 
 // findOutdated marks the side whose replica is outdated, if the other one is current and can be its source.
-func (j Join) findOutdated() [2]bool {
+func (j Join) findOutdated() [2]bool { return j.findBesideCurrent(volumestate.Outdated) }
+
+// findBesideCurrent is findOutdated for condition, which implies that the replica is outdated.
+func (j Join) findBesideCurrent(condition volumestate.Condition) [2]bool {
 	isOutdated := func(own, peer *replica.Summary, isEitherListed bool) bool {
-		hasConditions := own.Condition == volumestate.Outdated && peer.Condition == volumestate.Current
+		hasConditions := own.Condition == condition && peer.Condition == volumestate.Current
 		return hasConditions && isEitherListed && !own.IsRolledBack(peer) && !peer.IsRolledBack(own)
 	}
 	// No write is acknowledged without the current replica, so that lacks none even if its node was excluded.

@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/mirror/recovery"
@@ -29,6 +30,25 @@ func (v *Volume) resolvePayloads(t *task.Task, join Join) {
 	v.Replica.DropRejectedPayloads()
 }
 
+// ReportChangedBlocks follows the start, and reports the damage since a clean stop that the replay is going to repair.
+func (v *Volume) ReportChangedBlocks(t *task.Task) {
+	var reports []divergence.Report
+	v.keepBlocks(t, func(keep func(int64, []byte)) {
+		v.Replica.VisitChangedBlocks(t, func(index int64, content []byte) {
+			cause := divergence.ReadError
+			if content != nil {
+				cause = divergence.ChecksumMismatch
+				keep(index, content)
+			}
+			reports = append(reports, v.newReport(rangeset.Range{First: index, Count: 1}, cause, &v.shared.Self, true))
+		})
+	})
+	if len(reports) > 0 && !faultpoint.IsActive("replay-hides-damage") {
+		v.shared.BeforeRepair(t, reports)
+		v.report(reports)
+	}
+}
+
 // CompleteImage is Replica.CompleteImage for a log that nothing has shown to be current. It first saves the bytes that it replaces.
 func (v *Volume) CompleteImage(t *task.Task, isRolledBack bool) (blockCount int64, err error) {
 	if !isRolledBack && !faultpoint.IsActive("completion-keeps-nothing") && !v.keepReplacedBlocks(t) {
@@ -39,6 +59,9 @@ func (v *Volume) CompleteImage(t *task.Task, isRolledBack bool) (blockCount int6
 
 // CompleteOrKeepPayloads is Replica.CompleteImage. After an error, it saves the payloads in the quarantine instead.
 func (v *Volume) CompleteOrKeepPayloads(t *task.Task, isRolledBack bool) error {
+	if !isRolledBack {
+		v.keepReplacedBlocks(t)
+	}
 	_, err := v.Replica.CompleteImage(t, isRolledBack)
 	if err != nil {
 		v.Replica.RejectPayloads()

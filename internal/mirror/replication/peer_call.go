@@ -49,29 +49,40 @@ type caller struct {
 	closedPosition   replica.Position
 	isCloseScheduled bool
 	onCloseDue       func()
+	// closeDeadline is 0 unless a record has been closed since the latest request.
+	closeDeadline time.Duration
 }
 
 func newCaller(link *channel) *caller {
 	c := &caller{channel: link}
-	c.onCloseDue = func() {
-		c.isCloseScheduled = false
-		if c.volume.Replica.GetClosedPosition() > c.closedPosition {
-			c.notify(wire.Header{Type: wire.Close})
-		}
-	}
+	c.onCloseDue = c.sendCloseIfDue
 	return c
 }
 
-// scheduleClose tells the peer of the closed records, unless a request does so first.
+// scheduleClose tells the peer of the closed records, unless a request does so within closeDelay.
 func (c *caller) scheduleClose() {
+	if c.closeDeadline == 0 {
+		c.closeDeadline = c.volume.Now() + closeDelay
+	}
 	if !c.isCloseScheduled {
 		c.isCloseScheduled = true
 		c.volume.After(closeDelay, c.onCloseDue)
 	}
 }
 
+func (c *caller) sendCloseIfDue() {
+	if remaining := c.closeDeadline - c.volume.Now(); remaining > 0 {
+		c.volume.After(remaining, c.onCloseDue)
+		return
+	}
+	c.isCloseScheduled, c.closeDeadline = false, 0
+	if c.volume.Replica.GetClosedPosition() > c.closedPosition {
+		c.notify(wire.Header{Type: wire.Close})
+	}
+}
+
 func (c *caller) sendRequest(next outgoingFrame) {
-	c.closedPosition = c.volume.Replica.GetClosedPosition()
+	c.closedPosition, c.closeDeadline = c.volume.Replica.GetClosedPosition(), 0
 	next.header.ClosedPosition = c.closedPosition
 	c.send(next)
 }

@@ -37,6 +37,8 @@ type plan struct {
 	needsCopy, keepsOverwritten bool
 	// replacesUnreadable means that the other side cannot read its copy, so the new one is read back.
 	replacesUnreadable bool
+	// hasVolatileSource means that the source is an outdated replica that can read its copy, but cannot sync it.
+	hasVolatileSource bool
 	// needsSettlement marks the sides whose record, checksum or set of bad blocks must change.
 	needsSettlement [2]bool
 	// cause is that of the report, if any.
@@ -106,19 +108,30 @@ type examinedBlock struct {
 	copies [2]replica.Copy
 	// sides holds the examined ones, the authority first.
 	sides []side
+	// isOutdated is that of the Volume.
+	isOutdated [2]bool
+	// hasMissedWrite marks the outdated replicas whose own dirty set has the block.
+	hasMissedWrite [2]bool
+}
+
+// hasReadError excepts a copy that skipFailedImage has made unreadable.
+func (b *examinedBlock) hasReadError(s side) bool {
+	return b.copies[s].IsUnreadable && (!b.isOutdated[s] || !b.copies[s].MayBeVolatile)
 }
 
 var sideOrders = [2][]side{local: {local, remote}, remote: {remote, local}}
 
 // planBlock returns the plan for the block at index within the job, and sets its checksums in r.sums.
 func (r *reconciliation) planBlock(index int) plan {
-	b := examinedBlock{sides: sideOrders[r.getAuthority()]}
+	b := examinedBlock{sides: sideOrders[r.getAuthority()], isOutdated: r.volume.isOutdated}
 	if r.caller == nil {
 		b.sides = b.sides[:1]
 	}
 	isOpen := false
 	for _, s := range b.sides {
 		b.copies[s] = r.copies[s][index]
+		wasOutdated := r.volume.comparison.wasOutdated[s] && !faultpoint.IsActive("missed-write-needs-current-source")
+		b.hasMissedWrite[s] = b.copies[s].IsDirty && (b.isOutdated[s] || wasOutdated)
 		isOpen = isOpen || b.copies[s].OpenPosition != 0 && r.roles[s] == recovery.PeerListed
 	}
 	blockIndex, c := r.job.Blocks.First+int64(index), &r.volume.comparison
@@ -156,13 +169,18 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 			newest, input.New = found.OpenPosition, found.OpenSum
 		}
 	}
-	isClosed := false
+	// An unlisted peer lacks the record, and perhaps earlier writes. So that must not stay open beyond the resync.
+	isPeerUnlisted := len(listed) < len(b.sides) || r.roles[b.sides[0].getOpposite()] == recovery.PeerNoSource
+	precedesReadmission, isClosed := r.job.IsLastAttempt && isPeerUnlisted, false
 	for _, s := range listed {
 		found := &b.copies[s]
-		if found.MayBeVolatile { // No decision may rest on it, and nothing is known to be damaged.
+		mayPostpone := !precedesReadmission || faultpoint.IsActive("readmit-without-volatile-block")
+		if found.MayBeVolatile && !b.isOutdated[s] && mayPostpone { // No decision may rest on it, and nothing is known to be damaged.
 			return plan{verdict: postpone}, input.New
 		}
-		added := recovery.OpenCopy{Content: found.Content, IsUnreadable: found.IsUnreadable, IsBad: found.IsBad, Expected: found.Stored}
+		added := recovery.OpenCopy{Content: found.Content, IsBad: found.IsBad, Expected: found.Stored}
+		added.IsUnreadable = b.hasReadError(s) || found.IsUnreadable && faultpoint.IsActive("unsynced-copy-is-no-source")
+		added.IsReplaced = r.roles[s] == recovery.PeerNoSource
 		if found.OpenPosition != newest {
 			added.Record, isClosed = recovery.Closed, true
 		} else if found.IsAdopted {
@@ -171,9 +189,7 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 		input.Copies = append(input.Copies, added)
 	}
 	decision := recovery.DecideOpenBlock(input)
-	// An unlisted peer lacks the record, so that must not stay open beyond the resync.
-	mustClose := r.job.precedesWrite || r.job.IsLastAttempt && len(listed) < len(b.sides)
-	if decision.Action == recovery.LeaveOpen && mustClose {
+	if decision.Action == recovery.LeaveOpen && (r.job.precedesWrite || precedesReadmission) {
 		decision = recovery.AbandonOpenBlock(input)
 	}
 	switch decision.Action {
@@ -185,6 +201,8 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	}
 	p := planCopy(b, listed[decision.Source])
 	target := p.source.getOpposite()
+	p.hasVolatileSource = b.copies[p.source].IsUnreadable
+	p.needsCopy = p.needsCopy || p.hasVolatileSource
 	if decision.Action == recovery.AcceptTorn && b.copies[p.source].Stored == checksum.Unknown {
 		return plan{verdict: useSource, source: p.source}, checksum.Unknown // No guest has seen the block, whose first zeroing was interrupted.
 	}
@@ -194,10 +212,10 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 		return p, decision.Sum
 	} else if p.needsCopy && len(listed) > 1 && (isClosed || b.copies[target].IsUnreadable) {
 		p.noteDamage(b, target) // A record is closed only once both nodes have the write.
+	} else if p.needsCopy && r.roles[target] == recovery.PeerNoSource && !r.doesRecordExplain(&b.copies[p.source], &b.copies[target]) {
+		p.noteDamage(b, target)
 	} else if found := &b.copies[target]; p.needsCopy && len(listed) > 1 {
 		p.keepsOverwritten = found.Content != found.Stored && found.Content != input.New // Under restored metadata, it may be a later write.
-	} else if p.needsCopy && r.roles[target] == recovery.PeerNoSource && !r.doesRecordExplain(&b.copies[p.source], found) {
-		p.noteDamage(b, target)
 	}
 	return p, decision.Sum
 }
@@ -220,8 +238,8 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 	// The dirty sets keep a compared block until the next SaveProgress.
 	isNoSource, followsPromotion := input.PeerRole == recovery.PeerNoSource, r.volume.comparison.followsPromotion
 	isExplained := other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty")
-	isExplained = isExplained || other.IsDirty && r.volume.isOutdated[authority.getOpposite()] // It has failed a write.
-	if isNoSource {                                                                            // Its own dirty set has every block, and explains none.
+	isExplained = isExplained || b.hasMissedWrite[authority.getOpposite()]
+	if isNoSource { // Its own dirty set has every block, and explains none.
 		isExplained = r.isFullCopyExpected(other)
 	}
 	input.IsDirty = isUnsynced && (own.IsDirty || isExplained || other.IsDirty && !isNoSource)
@@ -292,12 +310,15 @@ func (p *plan) noteDamage(b *examinedBlock, target side) {
 func planFailure(b *examinedBlock, result verdict, expected checksum.Sum) plan {
 	p := plan{verdict: result, cause: divergence.NoGoodCopy}
 	mayHaveMissedWrite := len(b.sides) == 1 && b.copies[local].IsBad // The first report has named the damaged node.
-	if slices.ContainsFunc(b.sides, func(s side) bool { return b.copies[s].IsUnreadable }) {
+	if slices.ContainsFunc(b.sides, b.hasReadError) {
 		p.cause = divergence.ReadError
 	}
 	for _, s := range b.sides {
-		p.isDamaged[s] = b.copies[s].IsUnreadable || p.cause == divergence.NoGoodCopy && b.copies[s].Content != expected && !mayHaveMissedWrite
 		found := &b.copies[s]
+		if b.hasMissedWrite[s] && !b.hasReadError(s) && !faultpoint.IsActive("missed-write-is-damage") {
+			continue // A failed write may leave any content.
+		}
+		p.isDamaged[s] = found.IsUnreadable || p.cause == divergence.NoGoodCopy && found.Content != expected && !mayHaveMissedWrite
 		p.hasMismatch = p.hasMismatch || p.cause == divergence.ReadError && !found.IsUnreadable && !found.IsBad &&
 			found.OpenPosition == 0 && found.Stored < checksum.Lost && found.Content != found.Stored && found.Content != expected
 	}

@@ -14,6 +14,10 @@ import (
 	"twindisk/internal/storage/replica"
 )
 
+// largeWriteSlack lets a busy primary send a large payload before it writes its own image, since the peer's copy
+// has the longer way. See journal/design/limits-of-the-write-path.md.
+const largeWriteSlack = 200 * time.Microsecond
+
 // primary executes the guests' writes, zeroings and flushes on both nodes.
 //
 // Each is executed in attempts. An attempt belongs to one link, or to none on a node that serves
@@ -29,9 +33,11 @@ type primary struct {
 	// attemptCount numbers the attempts, and startedWriteCount counts those in started that are no flush.
 	attemptCount      uint64
 	startedWriteCount int
+	// endedPosition is the highest position of a write that has ended.
+	endedPosition replica.Position
 	// zeroedBlockCount counts the blocks of the mirrored zeroings since the latest one that has waited for a flush.
 	zeroedBlockCount int64
-	// unloggedCount counts the closed writes that a node has not logged. A flush has covered the first flushedCount.
+	// unloggedCount counts the closed writes that a node has not logged. The first flushedCount are durably closed.
 	unloggedCount, flushedCount uint64
 	// diskOperationCount counts the writes and syncs on the local disk, including those of repairs.
 	diskOperationCount int
@@ -51,7 +57,7 @@ type attempt struct {
 	isMirrored   bool
 	step         attemptStep
 	localErr     error
-	// coveredCount is primary.unloggedCount at the start of a flush.
+	// coveredCount is primary.unloggedCount at the start of a flush, or of a write that follows all others.
 	coveredCount uint64
 }
 
@@ -86,7 +92,7 @@ func (p *primary) startWaiting() {
 			v.complete(p.waiting.Pop(), v.getRefusal())
 			continue
 		}
-		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !faultpoint.IsActive("no-epoch-wait") {
+		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !op.isSharedFlush() && !faultpoint.IsActive("no-epoch-wait") {
 			break
 		}
 		if op.header.Type == wire.Flush && p.isFlushed() {
@@ -143,7 +149,10 @@ func (p *primary) prepareWaiting(t *task.Task) {
 	}
 	p.isPreparing = false
 	if err != nil && !v.policy.IsSoleAuthority {
-		v.failDisk(err) // The peer takes over, and that aborts the requests.
+		v.failDisk(err) // The peer takes over, and that aborts the requests, unless it has done so meanwhile.
+		if p.waiting.Len() > 0 && v.isAborted(p.waiting.Peek()) && !faultpoint.IsActive("abort-misses-prepared-writes") {
+			p.startWaiting()
+		}
 		return
 	}
 	for count := p.waiting.Len(); err != nil && count > 0 && p.waiting.Len() > 0; count-- {
@@ -169,15 +178,26 @@ func (p *primary) startAttempt(op *operation) {
 		payload = v.appendAttachment(op)
 	}
 	if op.isFlush() {
-		op.coveredCount = p.unloggedCount
+		if !op.isSharedFlush() {
+			op.coveredCount = p.unloggedCount
+		}
 		p.startSync(op)
 	} else {
+		// Both nodes append this record after the close entries so far, so it makes those durable as a flush would.
+		if p.startedWriteCount == 0 && op.isMirrored && v.hasTwoListedCopies() {
+			op.coveredCount = p.unloggedCount
+		}
 		p.startedWriteCount++
 		p.diskOperationCount++
 		op.header.Position = v.reservePosition()
 		op.write.Record = replica.Record{Position: op.header.Position, Blocks: op.header.Blocks, Sums: op.getSums()}
 		op.write.Data, op.write.KeepAllocated = op.data, op.header.Flags&wire.KeepAllocated != 0
-		op.write.MayLog = op.isMirrored && v.hasTwoListedCopies() || faultpoint.IsActive("sole-node-logs-payloads")
+		op.write.MayLog = op.isMirrored && v.hasTwoListedCopies() && !v.shared.IsHandicapped.Load() ||
+			faultpoint.IsActive("sole-node-logs-payloads")
+		op.write.Slack = 0
+		if op.isMirrored && len(op.data) >= minLanePayload {
+			op.write.Slack = largeWriteSlack
+		}
 		v.Replica.Append(&op.write)
 		op.write.Apply()
 	}
@@ -225,6 +245,9 @@ func (p *primary) advance(op *operation) {
 func (p *primary) closeRecord(op *operation) {
 	v := p.volume
 	v.Replica.CloseRecord(op.header.Position, !op.isMirrored)
+	if faultpoint.IsActive("write-covers-later-close") {
+		op.coveredCount = p.unloggedCount
+	}
 	if !op.write.IsLogged() || !op.call.isLogged {
 		p.unloggedCount++
 	}
@@ -294,8 +317,10 @@ func (p *primary) finishAttempt(op *operation, err error) {
 	p.started, op.number = p.started[:len(p.started)-1], 0
 	if !op.isFlush() {
 		p.startedWriteCount--
+		p.endedPosition = max(p.endedPosition, op.header.Position)
 	}
 	p.volume.complete(op, err)
+	p.volume.startSharedFlush()
 	p.startWaiting()
 }
 
@@ -344,6 +369,7 @@ func (p *primary) finishRestart() {
 	}
 	waiting.PushAll(p.waiting.Items())
 	p.waiting, p.started, p.startedWriteCount, p.isRestarting = waiting, p.started[:0], 0, false
+	p.volume.startSharedFlush()
 	p.startWaiting()
 	p.volume.changed.Notify()
 }

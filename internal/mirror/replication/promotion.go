@@ -15,8 +15,17 @@ func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
 			return err
 		}
 	}
+	if err := v.Replica.CloseUnprovenRecords(t); err != nil {
+		return err
+	}
 	v.keepRejectedPayloads(t)
+	if !faultpoint.IsActive("promotion-keeps-no-replaced-block") { // Nothing has ruled out a restore.
+		v.keepReplacedBlocks(t)
+	}
 	v.Replica.AcceptPayloads()
+	if !faultpoint.IsActive("promotion-keeps-bitmaps") { // A backup may have writes that this replica lacks.
+		v.Replica.ForgetBitmaps()
+	}
 	if !faultpoint.IsActive("promotion-keeps-attachment") { // Its client may know of writes that this replica lacks.
 		v.Replica.SetAttachment(v.reservePosition(), block.AttachmentValue{})
 	}

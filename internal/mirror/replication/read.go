@@ -26,6 +26,7 @@ func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte
 	if v.isUndecided(blocks) || v.mergesUndecidedBlock(op) {
 		v.startReadRecovery(op) // That reads both copies, so a read of the local one would only delay it.
 	} else {
+		op.read.IsBackground = op.request.IsBackground
 		v.Replica.StartRead(&op.read, blocks, buffer)
 	}
 }
@@ -37,7 +38,14 @@ func (v *Volume) mergesUndecidedBlock(op *operation) bool {
 }
 
 func (v *Volume) hasUndecidedReport(blocks rangeset.Range) bool {
-	return v.shared.HasUndecidedReport != nil && v.shared.HasUndecidedReport(v.name, blocks.First*block.Size, blocks.Count*block.Size)
+	return len(v.listUndecidedReports(blocks)) > 0
+}
+
+func (v *Volume) listUndecidedReports(blocks rangeset.Range) []divergence.Report {
+	if v.shared.ListUndecidedReports == nil {
+		return nil
+	}
+	return v.shared.ListUndecidedReports(v.name, blocks.First*block.Size, blocks.Count*block.Size)
 }
 
 func isUndecidedReport(report divergence.Report) bool { return report.Cause == divergence.Undecided }
@@ -81,6 +89,13 @@ func (v *Volume) startReadRecovery(op *operation) {
 					continue
 				}
 			}
+			if v.readMissedBlocks(t, c, op) {
+				v.handleGoodRead(op)
+				return
+			}
+			if v.caller != c || v.primary.isRestarting || isRefused() {
+				continue
+			}
 			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
 			case op.request.Op != block.OpRead && slices.ContainsFunc(outcome.Reports, isUndecidedReport),
@@ -90,7 +105,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 			case outcome.isReadable:
 				v.handleGoodRead(op)
 				return
-			case isLinkError(err):
+			case isLinkError(err), v.caller != c && !faultpoint.IsActive("read-fails-with-its-link"):
 			case c != nil && errors.Is(err, ErrPeerFailure):
 				c.fail(err) // A repair has failed. The block is decided again once that node is excluded.
 			case c != nil && err != nil && v.failure != nil:

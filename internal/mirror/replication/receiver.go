@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"bytes"
+
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/mirror/wire"
@@ -137,8 +139,8 @@ func (r *receiver) passRequest(target *channel, body []byte) error {
 	f, sumsLength := newFrame(), r.header.GetSumsLength()
 	f.header, f.channel = r.header, target
 	wire.DecodeSums(f.sums[:0], body[:sumsLength])
-	if f.header.Type == wire.Advance {
-		f.attachment = block.AttachmentValue(body)
+	if f.header.Type == wire.Advance || f.header.Type == wire.Bitmap {
+		f.body = bytes.Clone(body)
 	}
 	if r.claim.Buffer != nil {
 		f.buffer = r.account.TakeBuffer(&r.claim)

@@ -46,6 +46,8 @@ type Job struct {
 	ReadsBack bool
 	// MayDecline ends the job with ErrSlowBlocks rather than keep Blocks locked during a series of slow reads.
 	MayDecline bool
+	// ExpectsMissedWrites spares the peer its read, where that could only show a copy to be needless.
+	ExpectsMissedWrites bool
 	// DryRun changes and stores nothing.
 	DryRun bool
 	// isForGuest means that a guest waits for the content.
@@ -62,6 +64,8 @@ type Outcome struct {
 	Reports []divergence.Report
 	// CopiedBlocks counts the blocks written to either node.
 	CopiedBlocks int64
+	// HasSkippedPeerRead means that the blocks were copied even if the peer had them.
+	HasSkippedPeerRead bool
 	// Unsettled holds the blocks that got no verdict, have no good copy, or were not repaired. Neither an error nor a report need say so.
 	Unsettled []rangeset.Range
 	// isReadable means that the job's buffer holds good content for every block.
@@ -124,11 +128,15 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 		return Outcome{}, err
 	}
 	r.missedDiscards = r.findMissedDiscards(t)
-	if hasReport := v.shared.HasAcceptedLoss; hasReport != nil && r.caller != nil {
-		r.hasAcceptedLoss = hasReport(v.name, job.Blocks.First*block.Size, job.Blocks.Count*block.Size)
+	if v.caller != r.caller && !faultpoint.IsActive("plan-after-end-of-link") {
+		return Outcome{}, errLinkLost // The plans need the link's set of unsynced blocks.
 	}
+	r.hasAcceptedLoss = r.caller != nil && r.overlapsAcceptedLoss()
 	runs := r.planRuns()
 	if err := r.checkUnreadableTargets(runs); err != nil {
+		return Outcome{}, err
+	}
+	if err := r.markUnrecordedChanges(t, runs); err != nil {
 		return Outcome{}, err
 	}
 	if err := r.keepOverwritten(t, runs); err != nil {
@@ -154,7 +162,9 @@ func (r *reconciliation) executeRuns(t *task.Task, runs []plannedRun) (err error
 	}
 	var copies task.Group
 	for _, run := range runs {
-		if len(runs) > 1 && run.isResyncCopy() && shared.tryAddExtraCopy() { // Their settlements then share a batch.
+		if errors.Is(err, ErrOutdated) && run.isMissedWrite() && !run.isOpen { // Guests would wait for one failing write after another.
+			r.outcome.Unsettled = append(r.outcome.Unsettled, run.blocks)
+		} else if len(runs) > 1 && run.isMissedWrite() && run.source == local && shared.tryAddExtraCopy() { // Their settlements then share a batch.
 			copies.Go(t, len(runs), func(t *task.Task) error {
 				defer shared.extraCopyCount.Add(-1)
 				executeRun(t, run)
@@ -172,10 +182,8 @@ func (r *reconciliation) executeRuns(t *task.Task, runs []plannedRun) (err error
 	return err
 }
 
-// isResyncCopy reports that p only gives the peer a write that it has missed.
-func (p plan) isResyncCopy() bool {
-	return p.needsCopy && p.source == local && p.cause == "" && p.isUnsynced
-}
+// isMissedWrite reports that p only gives one side a write that it has missed.
+func (p plan) isMissedWrite() bool { return p.needsCopy && p.cause == "" && p.isUnsynced }
 
 // maxExtraCopies bounds Shared.extraCopyCount. The pacer counts each job as one write, and a guest's write queues behind these too.
 const maxExtraCopies = wire.MaxBlockCount / 2
@@ -213,12 +221,17 @@ func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
 	if r.job.MayDecline {
 		header.Flags = wire.MayDecline
 	}
-	call := &peerCall{}
-	if r.caller != nil {
+	call, defersPeerRead := &peerCall{}, r.maySkipPeerRead()
+	if r.caller != nil && !defersPeerRead {
 		r.caller.beginCall(call, &header, nil, nil)
 	}
 	r.copies[local] = r.volume.examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, r.job.MayDecline, memory)
 	isDeclined := r.copies[local] == nil
+	if defersPeerRead && !isDeclined && r.trySkipPeerRead(memory) {
+		return r.checkLink()
+	} else if defersPeerRead {
+		r.caller.beginCall(call, &header, nil, nil)
+	}
 	if r.caller != nil {
 		var payload []byte
 		payload, err = r.caller.awaitCall(t, call, &header)

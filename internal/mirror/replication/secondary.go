@@ -53,7 +53,6 @@ func (v *Volume) AttachSecondary(link *Link) {
 	}
 	s.free.Initialize(v.Executor, &v.shared.peerRequests)
 	v.link, v.secondary, v.hasInheritedRecords = s.link, s, true
-	v.updateWorkingSet()
 }
 
 // detach gives up the frames that have not started.
@@ -151,7 +150,7 @@ func (s *secondary) startRequest(f *frame) {
 		}
 	case wire.Advance:
 		request := s.newRequest(f)
-		own.SetAttachment(header.Position, f.attachment)
+		own.SetAttachment(header.Position, block.AttachmentValue(f.body))
 		s.volume.Go(func(t *task.Task) {
 			err := own.Advance(t, header.Position)
 			if err == nil && header.Argument != 0 {
@@ -159,6 +158,8 @@ func (s *secondary) startRequest(f *frame) {
 			}
 			request.onSynced(err)
 		})
+	case wire.Bitmap:
+		s.copyBitmap(s.newRequest(f))
 	default:
 		s.startScan(s.newRequest(f))
 	}
@@ -198,7 +199,8 @@ func (s *secondary) applyWrite(request *peerRequest) {
 			header.Sequence = 0
 		}
 		request.write.Data, request.write.KeepAllocated = request.getPayload(), header.Flags&wire.KeepAllocated != 0
-		request.write.MayLog = !s.volume.hasOutdatedReplica()
+		request.write.MayLog = !s.volume.hasOutdatedReplica() && !s.volume.shared.IsHandicapped.Load()
+		s.volume.appliedCount.Add(1)
 		request.write.Apply()
 	}
 }
@@ -208,6 +210,9 @@ func (s *secondary) handleWritten(request *peerRequest, err error) {
 		s.volume.Replica.CloseMissed(request.header.Position)
 	} else if err != nil {
 		s.volume.Replica.Abandon(request.header.Position)
+	}
+	if request.payload != payloadLost {
+		s.volume.appliedCount.Add(-1)
 	}
 	if errors.Is(err, replica.ErrCancelled) {
 		s.release(request)
@@ -228,7 +233,7 @@ func (s *secondary) checkDiskError(err error) error {
 }
 
 func (s *secondary) startScan(request *peerRequest) {
-	if request.header.Type == wire.Examine {
+	if request.header.Type == wire.Examine || request.header.Flags&wire.Checked != 0 {
 		s.volume.Replica.CloseOverlapping(request.header.Blocks)
 	}
 	s.volume.Go(func(t *task.Task) {
@@ -247,6 +252,9 @@ func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanM
 		return wire.AppendCopies(memory.payload[:0], copies), nil
 	case wire.Fetch:
 		content := request.buffer[:blocks.Count*block.Size]
+		if request.header.Flags&wire.Checked != 0 && !faultpoint.IsActive("fetch-skips-check") {
+			return content, v.Replica.ReadChecked(t, blocks, content)
+		}
 		return content, v.Replica.Image.ReadUnchecked(t, blocks.First, content)
 	case wire.Screen:
 		return v.answerScreen(t, &request.header)

@@ -31,7 +31,6 @@ import (
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/fifo"
-	"twindisk/internal/base/prefetch"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
@@ -68,11 +67,11 @@ type Shared struct {
 	OnDivergence  func([]divergence.Report)
 	// BeforeRepair, unless it is nil, returns once the reports of ranges that are about to change are durable.
 	BeforeRepair func(*task.Task, []divergence.Report)
-	// HasUndecidedReport, unless it is nil, reports that an unrepaired report of divergence.Undecided overlaps a range of bytes.
-	HasUndecidedReport func(volume string, offset, length int64) bool
-	// HasAcceptedLoss is required with HasUndecidedReport, and is the same for divergence.AcceptedLoss.
+	// ListUndecidedReports, unless it is nil, returns the unrepaired reports of divergence.Undecided that overlap a range of bytes.
+	ListUndecidedReports func(volume string, offset, length int64) []divergence.Report
+	// HasAcceptedLoss is required with ListUndecidedReports, and reports that one of divergence.AcceptedLoss overlaps the range.
 	HasAcceptedLoss func(volume string, offset, length int64) bool
-	// ResolveUndecidedReports is required with HasUndecidedReport. It follows a guest's write of whole blocks, which makes both reported
+	// ResolveUndecidedReports is required with ListUndecidedReports. It follows a guest's write of whole blocks, which makes both reported
 	// copies obsolete, and returns once their reports are durably marked as repaired.
 	ResolveUndecidedReports func(t *task.Task, volume string, blocks rangeset.Range)
 
@@ -85,6 +84,8 @@ type Shared struct {
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64
 	DigestFailures atomic.Int64
+	// IsHandicapped is lag.Handicap.IsActive. No payload is logged meanwhile, since that would hide the disk's queue.
+	IsHandicapped atomic.Bool
 	// LinkFrames shows that the peer is alive. The control loop ages it.
 	LinkFrames Activity
 	// GuestLatency measures the guests' reads and writes, or on the secondary its part of their writes. It paces the scans.
@@ -124,10 +125,9 @@ type Volume struct {
 	// PeerStall measures the requests that wait for the peer.
 	PeerStall store.StallMeter
 
-	workingSet prefetch.Set
-	shared     *Shared
-	id         uint64
-	name       string
+	shared *Shared
+	id     uint64
+	name   string
 	// guestSize is the part of the volume that is initialized.
 	guestSize atomic.Int64
 	policy    Policy
@@ -150,6 +150,8 @@ type Volume struct {
 	wasTarget bool
 
 	comparison comparison
+	// referredBlocks holds the blocks found undecided since the latest start of a bitmap. Their reports may not be stored yet.
+	referredBlocks rangeset.Set
 	outdating
 	// hasOwnSeries means that the volume has taken a position without a link since its latest connection.
 	hasOwnSeries bool
@@ -174,8 +176,10 @@ type guestQueues struct {
 	abortCount uint64
 	// readAbortCount is the latest abortCount that also fails reads.
 	readAbortCount uint64
-	// completedCosts sums the reads and the writes since the latest MeasureBacklog, by block.Op.
-	completedCosts [2]int64
+	// appliedCount is the result of CountAppliedWrites.
+	appliedCount atomic.Int32
+	// completedCosts sums the requests since the latest MeasureBacklog, by block.Op.
+	completedCosts [block.OpZero + 1]int64
 	freeOperations eventloop.Recycler[operation]
 }
 

@@ -21,6 +21,8 @@ const (
 	maxReadInterval = 20 * time.Millisecond
 	// After a screen that has spared no chunk a second read, unscreenedChunkCount chunks skip it.
 	unscreenedChunkCount = 64
+	// For each whole chunk in which a comparison finds no equal block, unreadChunkCount chunks spare the peer its read.
+	unreadChunkCount = 16
 )
 
 type chunkBuffer [block.MaxChunkSize]byte
@@ -96,7 +98,15 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range, buffer []byte) e
 	// Verify marks earlier reports as repaired wherever such a scan has settled the blocks.
 	job.Blocks, job.Buffer, job.ReadsBack = chunk, buffer[:chunk.Count*block.Size], s.Selection == AllBlocks
 	job.MayDecline = chunk.Count > 1
+	if job.ExpectsMissedWrites = s.unreadCount > 0 && chunk.Count == wire.MaxBlockCount; job.ExpectsMissedWrites {
+		s.unreadCount--
+	}
 	outcome, err := s.volume.Reconcile(t, job)
+	if outcome.CopiedBlocks < chunk.Count {
+		s.unreadCount = 0
+	} else if s.Selection == UnsyncedBlocks && chunk.Count == wire.MaxBlockCount && !outcome.HasSkippedPeerRead {
+		s.unreadCount += unreadChunkCount
+	}
 	if errors.Is(err, replication.ErrSlowBlocks) {
 		return s.reconcileEachBlock(t, chunk, buffer)
 	}

@@ -36,8 +36,8 @@ type windowControl struct {
 	window float64
 	// floor is the one that the scans get in any case.
 	floor float64
-	// guestDepth is the average number of the guests' requests in flight while no scan runs, which is what scans cannot raise.
-	guestDepth float64
+	// pauseDepths holds the average number of the guests' requests in flight in each of the latest samples without scans.
+	pauseDepths [historyLength]float64
 	// streak counts the consecutive increases of the window, or if it is negative the decreases.
 	streak int
 
@@ -66,7 +66,9 @@ func (c *windowControl) getWindow() float64 {
 func (c *windowControl) noteChunk(duration time.Duration, rate float64) {
 	const newestShare = 1.0 / 8
 	speed := float64(fastChunkTime) / float64(max(duration, 1))
-	floor := max(minShare, min(speed*speed, maxFloor), c.guestDepth/requestsPerChunk)
+	// A pause inherits the queue that scans have caused, so only a lasting one may raise their floor by much.
+	guestDepth := min(c.pauseDepths[0], slices.Min(c.pauseDepths[:])+maxFloor)
+	floor := max(minShare, min(speed*speed, maxFloor), guestDepth/requestsPerChunk)
 	floor = min(floor, rate*max(duration, 1).Seconds()/block.MaxChunkSize)
 	c.floor += (min(floor, maxWindow) - c.floor) * newestShare
 }
@@ -87,7 +89,8 @@ func (c *windowControl) finishSample(now time.Duration) {
 		c.withScans.add(&c.sample.Histogram)
 		c.adjustWindow(depth >= saturationDepth)
 	} else {
-		c.scanSampleCount, c.guestDepth = 0, depth
+		copy(c.pauseDepths[1:], c.pauseDepths[:])
+		c.scanSampleCount, c.pauseDepths[0] = 0, depth
 		c.withoutScans.add(&c.sample.Histogram)
 	}
 	c.isPaused, c.sample = c.scanSampleCount >= pausePeriod-1, sample{startedAt: now}

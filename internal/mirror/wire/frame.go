@@ -44,6 +44,8 @@ const (
 	Map
 	// Screen asks for a digest of each chunk of a range, with Argument as the seed.
 	Screen
+	// Bitmap carries a part of one bitmap of changed extents, as it is after the earlier frames.
+	Bitmap
 	// Done completes a request, with a Status in Argument. A change is then durable.
 	Done
 )
@@ -63,6 +65,8 @@ const (
 	Hole
 	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
 	MayDecline
+	// Checked makes a Fetch fail unless each block is closed, is not bad, and matches the table.
+	Checked
 )
 
 // The results that a Done frame carries.
@@ -181,7 +185,7 @@ func (h *Header) isWellFormed() bool {
 		return h.PayloadLength == block.AttachmentSize
 	case Flush, Close, Abandon:
 		return h.PayloadLength == 0
-	case Done:
+	case Bitmap, Done:
 		return h.PayloadLength <= block.MaxChunkSize
 	}
 	return false

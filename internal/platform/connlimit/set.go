@@ -2,7 +2,9 @@
 package connlimit
 
 import (
+	"crypto/tls"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -53,6 +55,19 @@ func (s *Set) Remove(connection net.Conn) {
 	defer s.mutex.Unlock()
 	if index := slices.IndexFunc(s.oldestFirst, func(entry member) bool { return entry.connection == connection }); index >= 0 {
 		s.removeAt(index)
+	}
+}
+
+// Track is an http.Server.ConnState that keeps the server's connections in the set.
+func (s *Set) Track(connection net.Conn, state http.ConnState) {
+	if secured, ok := connection.(*tls.Conn); ok {
+		connection = secured.NetConn() // Closing a TLS connection may block.
+	}
+	switch state {
+	case http.StateNew:
+		s.Add(connection)
+	case http.StateClosed:
+		s.Remove(connection)
 	}
 }
 

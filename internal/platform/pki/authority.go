@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -82,6 +83,7 @@ func (a *Authority) Issue(files Files, identity Identity, validity time.Duration
 		return err
 	}
 	template := newTemplate(identity.CommonName, validity)
+	template.Subject.OrganizationalUnit = strings.Fields(identity.ClientName)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if len(identity.Hosts) > 0 {
@@ -144,8 +146,18 @@ func (a *Authority) Renew(files Files, validity time.Duration, requiredHosts ...
 	return a.Issue(files, identity, validity)
 }
 
+// ReadIdentity returns the subject of the certificate in files.
+func ReadIdentity(files Files) (Identity, error) {
+	certificate, err := readCertificate(files.Certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	return getIdentity(certificate), nil
+}
+
 func getIdentity(certificate *x509.Certificate) Identity {
 	identity := Identity{CommonName: certificate.Subject.CommonName, Hosts: certificate.DNSNames}
+	identity.ClientName = strings.Join(certificate.Subject.OrganizationalUnit, " ")
 	for _, address := range certificate.IPAddresses {
 		identity.Hosts = append(identity.Hosts, address.String())
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -27,18 +26,6 @@ const maxFileSize = 4 << 20
 func readFile(path string) ([]byte, error) {
 	text, err := smallfile.Read(path, maxFileSize)
 	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
-}
-
-func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
-	certificate, err := readFile(certificatePath)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	key, err := readFile(keyPath)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(certificate, key)
 }
 
 // ReadCertificates returns at least one certificate.

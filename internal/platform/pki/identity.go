@@ -30,6 +30,8 @@ var pairNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,47}$`)
 // Identity is the subject of a certificate.
 type Identity struct {
 	CommonName string
+	// ClientName distinguishes the clients that have the same Role. It is the certificate's organizational unit.
+	ClientName string
 	// Hosts holds the DNS names and IP addresses under which the subject may act as a TLS server.
 	Hosts []string
 }

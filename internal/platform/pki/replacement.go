@@ -55,11 +55,11 @@ func IssueNewKeys(directory string, credentials []Files) error {
 		if authority.CheckIssuer(files) == nil {
 			continue
 		}
-		certificate, err := readCertificate(files.Certificate)
+		identity, err := ReadIdentity(files)
 		if err != nil {
 			return err
 		}
-		if err := authority.IssueWithNewKey(files, getIdentity(certificate)); err != nil {
+		if err := authority.IssueWithNewKey(files, identity); err != nil {
 			return err
 		}
 	}

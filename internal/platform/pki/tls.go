@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -29,8 +30,10 @@ func NewFiles(directory, name string) Files {
 }
 
 func (f Files) loadKeyPair() (*tls.Certificate, error) {
-	keyPair, err := readKeyPair(f.Certificate, f.Key)
-	if err != nil {
+	certificate, certificateErr := readFile(f.Certificate)
+	key, keyErr := readFile(f.Key)
+	keyPair, err := tls.X509KeyPair(certificate, key)
+	if err = cmp.Or(certificateErr, keyErr, err); err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", f.Certificate, f.Key, err)
 	}
 	return &keyPair, nil

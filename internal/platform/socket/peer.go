@@ -3,12 +3,13 @@ package socket
 import (
 	"fmt"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 // controlConn runs action with the file descriptor of conn, if that is open.
-func controlConn(conn *net.UnixConn, action func(fd int) error) error {
+func controlConn(conn syscall.Conn, action func(fd int) error) error {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return err
@@ -48,7 +49,7 @@ func GetFD(conn *net.UnixConn) (connFD int, err error) {
 }
 
 // IsClosed reports whether either side has closed conn.
-func IsClosed(conn *net.UnixConn) bool {
+func IsClosed(conn syscall.Conn) bool {
 	isOpen := false
 	_ = controlConn(conn, func(fd int) error {
 		isOpen = PollHangUp(fd) == NotHungUp

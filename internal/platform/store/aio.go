@@ -16,11 +16,11 @@ import (
 const (
 	// aioDepth is the capacity of the node's context. Requests beyond it run on threads.
 	aioDepth = 1024
-	// aioBatchSize bounds the requests or events of one system call.
-	aioBatchSize = 64
+	// These bound the events and the requests of one system call. The disk gets no request before io_submit has prepared all.
+	aioBatchSize, submitBatchSize = 64, 8
 	// maxNodeSlotCount is well below a disk's usual 256 request tags. When those run out, io_submit
 	// blocks in spite of RWF_NOWAIT. Each file may hold minSlotsPerFile whatever the others do.
-	maxNodeSlotCount, minSlotsPerFile, maxSlotsPerFile = 88, 2, 32
+	maxNodeSlotCount, minSlotsPerFile, maxSlotsPerFile = 88, 2, 48
 
 	aioCommandRead        = 0 // IOCB_CMD_PREAD
 	aioCommandWrite       = 1 // IOCB_CMD_PWRITE
@@ -231,7 +231,7 @@ func (q *aioQueue) takeBatch() *aioBatch {
 
 func (q *aioQueue) submitBatch(batch *aioBatch) {
 	for remaining := batch.controls; len(remaining) > 0; {
-		count := uintptr(min(len(remaining), aioBatchSize))
+		count := uintptr(min(len(remaining), submitBatchSize))
 		accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context.id, count, uintptr(unsafe.Pointer(&remaining[0])))
 		if errno != 0 { // The error belongs to the first request.
 			q.refuse(q.context.freeSlot(remaining[0].slot), errno)

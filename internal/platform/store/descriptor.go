@@ -62,14 +62,7 @@ func (d *descriptor) dispatch(op *Op) error {
 		}
 		return d.read(op.Data, op.Offset)
 	case Write:
-		flags := 0
-		if op.IsDurable {
-			flags = unix.RWF_DSYNC
-		}
-		if len(op.Gathered) > 0 {
-			return d.writeGathered(op, flags)
-		}
-		return d.write(op.Data, op.Offset, flags)
+		return d.performWrite(op)
 	case Sync:
 		return unix.Fdatasync(d.fd)
 	case Discard:
@@ -88,6 +81,24 @@ func (d *descriptor) dispatch(op *Op) error {
 		return err
 	}
 	return unix.EINVAL
+}
+
+// performWrite syncs a file on a disk in a call of its own. With RWF_DSYNC, a write that allocates would keep the
+// inode's lock during the journal's commit, and so each file would have only one request for each commit.
+func (d *descriptor) performWrite(op *Op) (err error) {
+	flags, needsSync := 0, op.IsDurable && d.medium == diskFile
+	if op.IsDurable && !needsSync {
+		flags = unix.RWF_DSYNC
+	}
+	if len(op.Gathered) > 0 {
+		err = d.writeGathered(op, flags)
+	} else {
+		err = d.write(op.Data, op.Offset, flags)
+	}
+	if err == nil && needsSync {
+		err = unix.Fdatasync(d.fd)
+	}
+	return err
 }
 
 func (d *descriptor) getSize() (int64, error) { return unix.Seek(d.fd, 0, io.SeekEnd) }

@@ -37,8 +37,8 @@ type file struct {
 	waiting       requestList
 	blockingCount int
 
-	syncer         *syncer
-	isWriteThrough bool
+	syncer    *syncer
+	confirmer confirmer
 }
 
 // request is the state of one Op in flight. Its callbacks are bound once.
@@ -55,6 +55,12 @@ type request struct {
 	isRefused bool
 	// isDurable means that the kernel has synced the write.
 	isDurable bool
+	// hasOwnSync means that it has done so in a second system call.
+	hasOwnSync bool
+	// These belong to the confirmer.
+	isSyncing    bool
+	phase        int
+	failureCount uint64
 
 	totalRetryDelay time.Duration
 
@@ -87,14 +93,12 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
-	f.isWriteThrough = descriptor.isWriteThrough()
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
 
 // Submit implements File.
 func (f *file) Submit(op *Op) {
-	op.keepsClean = f.canStayClean()
 	if r := f.getRequest(op); op.Kind == Sync {
 		f.syncer.add(r)
 	} else {
@@ -124,6 +128,10 @@ func (f *file) getRequest(op *Op) *request {
 
 func (r *request) start() {
 	f, kind := r.file, r.op.Kind
+	r.isDurable, r.hasOwnSync = false, false
+	if kind == Sync || r.op.isSyncingWrite() {
+		f.confirmer.begin(r)
+	}
 	switch {
 	case kind != Read && kind != Write && kind != Sync:
 		r.startBlocking()
@@ -181,7 +189,8 @@ func (r *request) perform() {
 	if d := r.file.descriptor; r.totalRetryDelay >= noSpaceTimeout && IsNoSpace(r.err) {
 		d.shortage.Store(&shortage{time: time.Now(), isHidden: d.hasFreeSpace()})
 	}
-	r.isDurable = r.err == nil && r.op.Kind == Write && r.op.IsDurable
+	r.isDurable = r.err == nil && r.op.isSyncingWrite()
+	r.hasOwnSync = r.isDurable && r.file.descriptor.medium == diskFile
 }
 
 func (r *request) onBlockingDone() {
@@ -213,6 +222,14 @@ func (r *request) scheduleRetry() bool {
 }
 
 func (r *request) complete(err error) {
+	if r.isSyncing {
+		r.file.confirmer.end(r, err)
+	} else {
+		r.finish(err)
+	}
+}
+
+func (r *request) finish(err error) {
 	f, op := r.file, r.op
 	if err != nil && op.Kind != Sync && op.Kind != Extend {
 		err = fmt.Errorf("%s %s at offset %d: %w", kindNames[op.Kind], f.path, op.Offset, err)

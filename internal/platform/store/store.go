@@ -55,9 +55,6 @@ type Op struct {
 	// It promises nothing about other writes. If it fails with EIO, unsynced writes may be lost, and the next Sync
 	// reports that.
 	IsDurable bool
-	// PrecedesSync says that a Sync will follow this Write at once. The store may then make
-	// the write durable by itself, which saves that Sync its round trip to the kernel.
-	PrecedesSync bool
 	// Err is the result. It matches unix.ENOSPC only if space remained
 	// unavailable through the store's retries.
 	Err error
@@ -67,9 +64,6 @@ type Op struct {
 	KeepAllocated bool
 	// OnProgress, unless it is nil, runs on any goroutine after each step of a Discard or WriteZeros.
 	OnProgress func()
-
-	// keepsClean is set by Submit, from file.canStayClean.
-	keepsClean bool
 }
 
 // GetDataLength returns the total length of Data and Gathered.
@@ -82,9 +76,7 @@ func (op *Op) GetDataLength() int64 {
 }
 
 // isSyncingWrite reports whether op is submitted to the AIO queue with RWF_DSYNC.
-func (op *Op) isSyncingWrite() bool {
-	return op.Kind == Write && (op.IsDurable || op.PrecedesSync || op.keepsClean)
-}
+func (op *Op) isSyncingWrite() bool { return op.Kind == Write && op.IsDurable }
 
 // File is an open regular file or block device.
 type File interface {

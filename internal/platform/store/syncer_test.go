@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -27,11 +28,11 @@ func TestEveryChangeIsFlushedOnceItsSyncEnds(t *testing.T) {
 	image, data := f.openFile(device, imageSize), allocateBuffer(t, block.Size, 1)
 	f.requireSuccess(image, &Op{Kind: Sync})
 	for range 2 {
-		for _, change := range []Op{{Kind: Write, Data: data, PrecedesSync: true}, {Kind: Write, Data: data}, {Kind: WriteZeros, Length: block.Size}} {
+		for _, change := range []Op{{Kind: Write, Data: data, IsDurable: true}, {Kind: Write, Data: data}, {Kind: WriteZeros, Length: block.Size}} {
 			flushCount := countFlushes(t, device)
 			f.requireSuccess(image, &change)
 			f.requireSuccess(image, &Op{Kind: Sync})
-			require.Greater(t, countFlushes(t, device), flushCount, "kind %d, PrecedesSync %t", change.Kind, change.PrecedesSync)
+			require.Greater(t, countFlushes(t, device), flushCount, "kind %d, IsDurable %t", change.Kind, change.IsDurable)
 		}
 	}
 }
@@ -45,18 +46,18 @@ func TestSyncIsSkippedOnlyAfterDurableWrites(t *testing.T) {
 		image.getRequest(op).start()
 	})
 	// finishWrite passes result to a write as if the kernel had returned it.
-	finishWrite := func(precedesSync bool, result int64) {
+	finishWrite := func(isDurable bool, result int64) {
 		f.loop.Call(func() {
-			r := image.getRequest(&Op{Kind: Write, Data: make([]byte, block.Size), PrecedesSync: precedesSync, OnDone: func() {}})
+			r := image.getRequest(&Op{Kind: Write, Data: make([]byte, block.Size), IsDurable: isDurable, OnDone: func() {}})
 			r.aioResult = result
 			r.onAIODone()
 		})
 	}
 	for _, step := range []struct {
-		precedesSync  bool
+		isDurable     bool
 		expectedCount int
 	}{{true, 1}, {true, 1}, {false, 2}, {true, 2}} { // An earlier process may have left unsynced writes.
-		finishWrite(step.precedesSync, block.Size)
+		finishWrite(step.isDurable, block.Size)
 		f.requireSuccess(image, &Op{Kind: Sync})
 		require.Equal(t, step.expectedCount, syncCount)
 	}
@@ -79,4 +80,29 @@ func TestDurableWriteIsFlushedWithoutSync(t *testing.T) {
 		f.requireSuccess(image, &Op{Kind: Write, Data: data, IsDurable: true})
 		require.Greater(t, countFlushes(t, device), flushCount, "uses AIO: %t", queue != nil)
 	}
+}
+
+// The failing sync has dropped the write, and returns only after the write's own sync has succeeded.
+func TestDurableWriteIsRepeatedAfterFailureOfConcurrentSync(t *testing.T) {
+	f := newFixture(t)
+	path := filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image")
+	image, data, done := f.openFile(path, imageSize).(*file), allocateBuffer(t, block.Size, 1), make(chan struct{})
+	write := &Op{Kind: Write, Data: data, IsDurable: true, OnDone: func() { close(done) }}
+	var failing *request
+	f.loop.Call(func() {
+		image.queue, failing = nil, image.getRequest(&Op{Kind: Sync, OnDone: func() {}})
+		image.confirmer.begin(failing)
+		image.Submit(write)
+	})
+	require.Eventually(t, func() (isIdle bool) {
+		f.loop.Call(func() { isIdle = image.blockingCount == 0 })
+		return isIdle
+	}, time.Minute, time.Millisecond)
+	f.requireSuccess(image, &Op{Kind: Write, Data: allocateBuffer(t, block.Size, 2)})
+	f.loop.Call(func() { failing.complete(unix.EIO) })
+	<-done
+	require.NoError(t, write.Err)
+	read := &Op{Kind: Read, Data: allocateBuffer(t, block.Size, 0)}
+	f.requireSuccess(image, read)
+	require.Equal(t, data, read.Data)
 }

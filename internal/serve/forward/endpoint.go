@@ -49,6 +49,8 @@ type Options struct {
 	AreGuestsSuspended func() bool
 	// OnAnnouncement gets the primary's argument of Announce, also on each new connection. It must not block.
 	OnAnnouncement func(announcement []byte)
+	// OnLoadChange, unless it is nil, runs on a lane's loop when that lane becomes busy, and when it no longer is.
+	OnLoadChange func(isBusy bool)
 }
 
 func (o *Options) getTickInterval() time.Duration { return o.PeerTimeout / 5 }
@@ -140,7 +142,7 @@ func (e *Endpoint) Announce(announcement any) error {
 	return err
 }
 
-// IsUsedByPeer reports that this node is the primary, and that a client of the other node has the volume with id.
+// IsUsedByPeer reports that this node is the primary, and that a client of the other node may have the volume with id.
 func (e *Endpoint) IsUsedByPeer(id uint64) bool { return e.arbiter.IsUsedByPeer(id) }
 
 // Demote ends this node's promotion, if it has one. It does not wait for the started requests.

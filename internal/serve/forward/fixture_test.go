@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
@@ -16,6 +15,7 @@ import (
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/serve/token"
 	"twindisk/test/simulation/world"
+	"twindisk/test/support/blocktest"
 )
 
 const (
@@ -223,7 +223,7 @@ func newVirtualNode(t *testing.T) *virtualNode {
 		},
 		NewExecutor: func() eventloop.Executor { return n.scheduler.Executor }, Network: process.Network(), Pool: pool,
 		PeerTimeout: time.Second, IOHoldTimeout: virtualHoldTimeout,
-		AreGuestsSuspended: func() bool { return n.isSuspended },
+		AreGuestsSuspended: func() bool { return n.isSuspended }, OnAnnouncement: func([]byte) {},
 	})
 	n.router, _ = n.AddVolume(0, n.scheduler)
 	return n

@@ -11,10 +11,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/transport"
+	"twindisk/test/support/blocktest"
 )
 
 // scriptedStream is a connection whose peer sends input. It ignores the output.

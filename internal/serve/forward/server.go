@@ -39,9 +39,10 @@ type server struct {
 	// announcement is the latest of this promotion, and unsentAnnouncement is that until connection has had it.
 	announcement, unsentAnnouncement []byte
 	// incoming is the operation whose payload is awaited.
-	incoming *operation
-	results  fifo.Queue[*operation]
-	free     []*operation
+	incoming     *operation
+	requestCount uint64
+	results      fifo.Queue[*operation]
+	free         []*operation
 }
 
 func newServer(options *Options, executor eventloop.Executor) *server {
@@ -164,6 +165,7 @@ func (s *server) handleFrame(h *header, payload []byte) error {
 	}
 	op := s.incoming
 	s.incoming = nil
+	s.requestCount++
 	if volume := s.volumes[h.volumeID]; volume != nil {
 		volume.send(op)
 		return nil

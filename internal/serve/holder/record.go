@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -61,13 +62,12 @@ func (r region) loadRecord() (loaded record, err error) {
 
 // storeRecord panics if value does not fit, which maxAdmittedLength rules out.
 func (r region) storeRecord(value record) {
-	content, err := json.Marshal(value)
-	if err != nil || len(content) > slotSize-slotLengthFieldSize {
-		panic(fmt.Sprintf("holder: cannot store a record of %d bytes: %v", len(content), err))
-	}
 	number := r.getWord(0).Load() + 1
 	slot := r.getSlot(number)
-	binary.LittleEndian.PutUint32(slot, uint32(len(content)))
-	copy(slot[slotLengthFieldSize:], content)
+	content := bytes.NewBuffer(slot[slotLengthFieldSize:slotLengthFieldSize:slotSize]) // A copy would be garbage, whose collection stalls guests.
+	if err := json.NewEncoder(content).Encode(value); err != nil || content.Len() > slotSize-slotLengthFieldSize {
+		panic(fmt.Sprintf("holder: cannot store a record of %d bytes: %v", content.Len(), err))
+	}
+	binary.LittleEndian.PutUint32(slot, uint32(content.Len()))
 	r.getWord(0).Store(number)
 }

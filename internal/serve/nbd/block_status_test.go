@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
 )
 
 func TestQueriesForOneExtentListLittleMoreThanTheVolume(t *testing.T) {
@@ -30,4 +32,55 @@ func TestQueriesForOneExtentListLittleMoreThanTheVolume(t *testing.T) {
 	output := runTool(t, "qemu-img", "map", "--output=json", "-f", "raw", "nbd+unix:///vm?socket="+f.path)
 	require.Equal(t, deviceSize/stride, strings.Count(output, `"data": true`))
 	require.Less(t, listedBytes.Load(), int64(32*deviceSize))
+}
+
+func TestStatusOfRandomDeltaMatchesEachExtent(t *testing.T) {
+	const extentCount = 12
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var changed, hasData rangeset.Set
+		var extents []block.Extent
+		for index := range int64(extentCount) {
+			if random.IntN(2) == 0 {
+				changed.Add(rangeset.Range{First: index, Count: 1})
+			}
+			if offset := random.Int64N(2 * block.ExtentSize); offset < block.ExtentSize {
+				extents = append(
+					extents,
+					block.Extent{
+						Offset: index*block.ExtentSize + offset,
+						Length: 1 + random.Int64N(block.ExtentSize-offset),
+					},
+				)
+				hasData.Add(rangeset.Range{First: index, Count: 1})
+			}
+		}
+		start := random.Int64N(extentCount * block.ExtentSize)
+		end := start + 1 + random.Int64N(extentCount*block.ExtentSize-start)
+		requireStates := func(findStatus statusFinder, getExpected func(index int64) uint32) {
+			for position := start; position < end; {
+				next, state := findStatus(position, end)
+				require.True(
+					t,
+					position < next && next <= end && (next == end || next%block.ExtentSize == 0),
+					"seed %d",
+					seed,
+				)
+				for index := position / block.ExtentSize; index*block.ExtentSize < next; index++ {
+					require.Equal(t, getExpected(index), state, "seed %d, extent %d", seed, index)
+				}
+				position = next
+			}
+		}
+		requireStates(
+			findChange(&changed),
+			func(index int64) uint32 { return map[bool]uint32{true: stateDirty}[changed.Contains(index)] },
+		)
+		requireStates(findDelta(extents, &changed), func(index int64) uint32 {
+			if !changed.Contains(index) {
+				return stateHole
+			}
+			return map[bool]uint32{false: stateHole | stateZero}[hasData.Contains(index)]
+		})
+	}
 }

@@ -51,7 +51,7 @@ func (c *command) parse(header *[requestHeaderSize]byte, session *session) {
 		c.op, rangeError = block.OpZero, errorNoSpace
 		allowedFlags |= flagNoHole
 	case commandBlockStatus:
-		c.op, valid = block.OpExtents, session.hasAllocationContext && c.remaining > 0
+		c.op, valid = block.OpExtents, (session.hasAllocationContext || len(session.bitmapNames) > 0) && c.remaining > 0
 		allowedFlags |= flagReqOne
 	default:
 		valid = false

@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/faultpoint"
-	"twindisk/internal/base/prefetch"
 	"twindisk/internal/platform/socket"
 	"twindisk/internal/serve/drain"
 )
@@ -37,7 +36,6 @@ const (
 // Device buffers are shared with other volumes, so a client must not be able to keep one. A result
 // that the socket does not take, and a payload that arrives slowly, move to private memory, which the account bounds.
 type connection struct {
-	workingSet prefetch.Set
 	session
 	loop    *eventloop.Loop
 	device  *drain.Connection
@@ -114,11 +112,9 @@ func (c *connection) start(fd int) {
 	c.socket.MarkRequestSource()
 	backend := cmp.Or(c.export.ClientDevice, c.export.Device)
 	c.device = c.export.Barrier.NewConnection(backend, drain.Client{FD: fd, IsGranted: c.export.IsWritable, IsClosed: c.isClosedByClient})
-	c.updateWorkingSet()
 }
 
 func (c *connection) handleSocketEvent() {
-	c.workingSet.Load()
 	if c.countHeldBytes() < c.chargedBytes { // The client has received output.
 		c.stallTickCount = 0
 	}

@@ -62,9 +62,9 @@ func (s exportScope) resolveRequest(request *OpenRequest) error {
 	return nil
 }
 
-func (s exportScope) lookUp(request OpenRequest) error {
+func (s exportScope) lookUp(request OpenRequest) (bitmapNames []string, err error) {
 	if err := s.resolveRequest(&request); err != nil {
-		return err
+		return nil, err
 	}
 	return s.all.LookUp(request)
 }

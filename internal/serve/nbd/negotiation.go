@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -22,12 +23,14 @@ type session struct {
 	export Export
 	// structured and hasAllocationContext enable structured replies and block status.
 	structured, hasAllocationContext bool
+	// bitmapNames has the selected keys of Export.Bitmaps.
+	bitmapNames []string
 }
 
 // clientExports is Exports, as one client sees it.
 type clientExports struct {
 	listNames func() []string
-	lookUp    func(request OpenRequest) error
+	lookUp    func(request OpenRequest) (bitmapNames []string, err error)
 	open      func(request OpenRequest) (Export, error)
 }
 
@@ -41,6 +44,8 @@ type negotiation struct {
 	// contextExportName is the export for which the client has requested the allocation context, or nil. The
 	// request may have been refused, in which case session.hasAllocationContext is false.
 	contextExportName *string
+	// bitmapExportName is the export of session.bitmapNames.
+	bitmapExportName string
 	// selected is true once session.export is open.
 	selected bool
 
@@ -195,6 +200,10 @@ func (n *negotiation) describeRequest(name string, isQuery bool) OpenRequest {
 func (n *negotiation) selectExport(name string, export Export) {
 	n.name, n.export, n.selected = name, export, true
 	n.hasAllocationContext = n.hasAllocationContext && n.describeRequest(name, false).HasAllocationContext
+	isMissing := func(name string) bool { return export.Bitmaps[name] == nil } // The snapshot may have been replaced.
+	if name != n.bitmapExportName || slices.ContainsFunc(n.bitmapNames, isMissing) {
+		n.bitmapNames = nil
+	}
 }
 
 // handleExportName serves the one option that has no error reply.
@@ -242,7 +251,8 @@ func (n *negotiation) handleInfo(input cryptobyte.String) {
 func (n *negotiation) handleMetaContext(input cryptobyte.String) {
 	listing := n.option == optionListMetaContext
 	if !listing {
-		n.hasAllocationContext, n.contextExportName = false, nil // A failed selection also replaces the last one.
+		// A failed selection also replaces the last one.
+		n.hasAllocationContext, n.contextExportName, n.bitmapNames = false, nil, nil
 		if !n.structured {
 			n.refuse(replyErrInvalid, "metadata contexts require structured replies")
 			return
@@ -251,28 +261,46 @@ func (n *negotiation) handleMetaContext(input cryptobyte.String) {
 	name, ok := readString(&input)
 	var queryCount uint32
 	ok = ok && input.ReadUint32(&queryCount)
-	matched := listing && queryCount == 0
+	var queries []string
 	for ; ok && queryCount > 0; queryCount-- {
 		var query string
 		query, ok = readString(&input)
-		matched = matched || query == allocationContext || listing && query == "base:"
+		queries = append(queries, query)
 	}
 	if !ok || !input.Empty() {
 		n.refuse(replyErrInvalid, "the export name or a query has an invalid length")
 		return
 	}
-	if matched && !listing {
+	isMatch := func(context string) bool {
+		isNamespace := func(query string) bool {
+			return strings.HasSuffix(query, ":") && strings.HasPrefix(context, query)
+		}
+		return slices.Contains(queries, context) ||
+			listing && (len(queries) == 0 || slices.ContainsFunc(queries, isNamespace))
+	}
+	if isMatch(allocationContext) && !listing {
 		n.contextExportName = &name
 	}
-	if err := n.exports.lookUp(n.describeRequest(name, true)); err != nil {
+	bitmapNames, err := n.exports.lookUp(n.describeRequest(name, true))
+	if err != nil {
 		n.refuseExport(err)
 		return
 	}
-	if matched && listing {
-		n.reply(replyMetaContext, uint32(0), allocationContext)
-	} else if matched {
-		n.hasAllocationContext = true
-		n.reply(replyMetaContext, uint32(allocationContextID), allocationContext)
+	replyWithContext := func(id int, context string) {
+		if listing {
+			id = 0
+		}
+		n.reply(replyMetaContext, uint32(id), context)
+	}
+	if isMatch(allocationContext) {
+		replyWithContext(allocationContextID, allocationContext)
+	}
+	bitmapNames = slices.DeleteFunc(bitmapNames, func(name string) bool { return !isMatch(bitmapNamespace + name) })
+	for index, name := range bitmapNames {
+		replyWithContext(allocationContextID+1+index, bitmapNamespace+name)
+	}
+	if !listing {
+		n.hasAllocationContext, n.bitmapNames, n.bitmapExportName = isMatch(allocationContext), bitmapNames, name
 	}
 	n.reply(replyAck)
 }

@@ -137,5 +137,6 @@ func (s *Server) serveRestored(ctx context.Context, handle *client, stored fdsto
 	}
 	defer context.AfterFunc(export.Context, handle.disconnect)()
 	export.Size = negotiated.Size
-	return s.transmit(ctx, handle, stored.Socket, session{negotiated.Name, export, negotiated.IsStructured, negotiated.HasAllocationContext}, entry)
+	restored := session{negotiated.Name, export, negotiated.IsStructured, negotiated.HasAllocationContext, nil}
+	return s.transmit(ctx, handle, stored.Socket, restored, entry)
 }

@@ -47,7 +47,9 @@ const (
 
 	allocationContext   = "base:allocation"
 	allocationContextID = 1
-	maxPayloadSize      = 32 << 20
+	// bitmapNamespace and a name are the context of a bitmap, whose IDs follow allocationContextID.
+	bitmapNamespace = "qemu:dirty-bitmap:"
+	maxPayloadSize  = 32 << 20
 )
 
 // Transmission.
@@ -75,8 +77,9 @@ const (
 	replyTypeBlockStatus = 5
 	replyTypeError       = 1<<15 + 1
 
-	stateHole = 1 << 0
-	stateZero = 1 << 1
+	stateDirty = 1 << 0
+	stateHole  = 1 << 0
+	stateZero  = 1 << 1
 
 	errorPermission = 1
 	errorIO         = 5

@@ -10,15 +10,7 @@ import (
 	"twindisk/internal/base/block"
 )
 
-const (
-	// maxDescriptorCount bounds a block status reply. The client asks again for the rest.
-	maxDescriptorCount   = 4096
-	descriptorSize       = 8
-	structuredHeaderSize = 20
-	// Listing a range costs as much as it has extents, and QEMU asks for one extent of the whole rest.
-	// So such a query covers statusGrowthFactor times the previous extent, but at least minStatusLength.
-	statusGrowthFactor, minStatusLength = 8, 1 << 20
-)
+const structuredHeaderSize = 20
 
 func (c *connection) queueResult(chunk *chunk) {
 	chunk.queued = true
@@ -107,39 +99,4 @@ func (c *connection) encodeStructuredHeader(command *command, replyType uint16, 
 	c.replyBuffer = binary.BigEndian.AppendUint16(c.replyBuffer, replyType)
 	c.replyBuffer = binary.BigEndian.AppendUint64(c.replyBuffer, command.cookie)
 	c.replyBuffer = binary.BigEndian.AppendUint32(c.replyBuffer, uint32(payloadLength))
-}
-
-func (c *connection) sendBlockStatus(command *command, request *block.Request) {
-	limit := maxDescriptorCount
-	if command.flags&flagReqOne != 0 {
-		limit = 1
-	}
-	c.encodeStructuredHeader(command, replyTypeBlockStatus, true, 0)
-	reply := binary.BigEndian.AppendUint32(c.replyBuffer, allocationContextID)
-
-	extents := request.Extents
-	position, end := request.Offset, request.Offset+request.Length
-	for ; limit > 0 && position < end; limit-- {
-		// Merge the extents that start at or before next into one data descriptor.
-		next, state := position, uint32(0)
-		for ; len(extents) > 0 && extents[0].Offset <= next; extents = extents[1:] {
-			next = max(next, extents[0].Offset+extents[0].Length)
-		}
-		if next == position {
-			next, state = end, stateHole|stateZero
-			if len(extents) > 0 {
-				next = extents[0].Offset
-			}
-		}
-		next = min(next, end)
-		reply = binary.BigEndian.AppendUint32(reply, uint32(next-position))
-		reply = binary.BigEndian.AppendUint32(reply, state)
-		position = next
-	}
-	if command.flags&flagReqOne != 0 {
-		c.statusLength = max(minStatusLength, statusGrowthFactor*(position-request.Offset)/block.Size*block.Size)
-	}
-	binary.BigEndian.PutUint32(reply[structuredHeaderSize-4:], uint32(len(reply)-structuredHeaderSize))
-	c.socket.Write(reply)
-	c.replyBuffer = reply
 }

@@ -20,6 +20,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/platform/socket"
 	"twindisk/internal/serve/drain"
 	"twindisk/internal/serve/fdstore"
@@ -42,7 +43,8 @@ type Exports interface {
 	// ListNames returns the names of the exports that userID may see.
 	ListNames(userID int) []string
 	// LookUp fails if request names no export that the client may know of. It changes nothing, and does not wait.
-	LookUp(request OpenRequest) error
+	// It returns the keys of Export.Bitmaps.
+	LookUp(request OpenRequest) (bitmapNames []string, err error)
 	// Open returns the export that request names. The text of an error is sent to the client.
 	Open(request OpenRequest) (Export, error)
 }
@@ -73,6 +75,10 @@ type Export struct {
 	Barrier *drain.Barrier
 	// Size is the capacity in bytes for the lifetime of the connection.
 	Size int64
+	// Bitmaps has the sets of changed extents that clients can select by name, in units of block.ExtentSize.
+	// With Delta, base:allocation reports only the extents in that set as data or zeros. No set may change.
+	Bitmaps map[string]*rangeset.Set
+	Delta   *rangeset.Set
 	// IsWritable decides the read-only flag, and is called on the loop before each write is submitted.
 	IsWritable func() bool
 	// OmitsReadOnlyFlag serves a client that may be reconnecting: QEMU 7.2 aborts if it then finds the flag. Its writes still fail.
@@ -176,7 +182,7 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn, 
 	stopWatching := func() bool { return false }
 	defer func() { stopWatching() }()
 	listNames := func() []string { return exports.listNames(userID) }
-	lookUp := func(request OpenRequest) error {
+	lookUp := func(request OpenRequest) ([]string, error) {
 		request.PID, request.UserID = pid, userID
 		return exports.lookUp(request)
 	}

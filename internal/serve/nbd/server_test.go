@@ -19,8 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/rangeset"
+	"twindisk/test/support/blocktest"
 )
 
 const deviceSize = 64 << 20
@@ -40,18 +41,18 @@ type fixture struct {
 
 func (f *fixture) ListNames(int) []string { return []string{"vm"} }
 
-func (f *fixture) LookUp(request OpenRequest) error {
+func (f *fixture) LookUp(request OpenRequest) ([]string, error) {
 	switch {
 	case request.Name == "missing" || f.isMissing.Load():
-		return UnknownExportError("the volume does not exist")
+		return nil, UnknownExportError("the volume does not exist")
 	case request.Name != "vm":
-		return errors.New("this node is the secondary")
+		return nil, errors.New("this node is the secondary")
 	}
-	return nil
+	return []string{"monday"}, nil
 }
 
 func (f *fixture) Open(request OpenRequest) (Export, error) {
-	if err := f.LookUp(request); err != nil {
+	if _, err := f.LookUp(request); err != nil {
 		return Export{}, err
 	}
 	f.hasAllocationRequest.Store(request.HasAllocationContext)
@@ -59,7 +60,7 @@ func (f *fixture) Open(request OpenRequest) (Export, error) {
 		f.openCount.Add(1)
 	}
 	return Export{
-		Loop: f.loop, Device: f.device, Size: deviceSize, Context: context.Background(),
+		Loop: f.loop, Device: f.device, Size: deviceSize, Context: context.Background(), Bitmaps: map[string]*rangeset.Set{"monday": {}},
 		IsWritable: func() bool { return !f.isReadOnly.Load() }, Release: func(bool) { f.openCount.Add(-1) },
 	}, nil
 }
@@ -286,7 +287,8 @@ func FuzzConnection(fuzzer *testing.F) {
 	requests := encode(encodeRequest(commandWrite, 0, 5, 3), "abc", encodeRequest(commandRead, 0, 1, 300_000),
 		encodeRequest(commandBlockStatus, flagReqOne, 0, 9000), encodeRequest(commandWriteZeroes, 0, 0, 9), encodeRequest(commandWrite, 0, 0, 9))
 	structuredHandshake := encode(uint32(handshakeFixedNewstyle), encodeOption(optionList), encodeOption(optionStructuredReply),
-		encodeOption(optionSetMetaContext, uint32(2), "vm", uint32(1), uint32(len(allocationContext)), allocationContext),
+		encodeOption(optionSetMetaContext, uint32(2), "vm", uint32(2), uint32(len(allocationContext)), allocationContext,
+			uint32(len(bitmapNamespace+"monday")), bitmapNamespace+"monday"),
 		encodeOption(optionInfo, uint32(2), "vm", uint16(0)), encodeOption(optionGo, uint32(2), "vm", uint16(0)))
 	for _, sendsDisconnect := range []bool{true, false} {
 		fuzzer.Add(encode(simpleHandshake, requests), sendsDisconnect)

@@ -11,7 +11,7 @@ import (
 const (
 	maxChunkBlockCount = block.MaxChunkSize / block.Size
 	// maxCopyingBlockCount bounds the memory of the reads in flight.
-	maxCopyingBlockCount = (1 << 20) / block.Size
+	maxCopyingBlockCount = (2 << 20) / block.Size
 )
 
 // copier is the state of copy-before-write. A block is preserved if it is claimed and not copying.
@@ -54,10 +54,10 @@ func (s *Snapshot) isBlocking(request *block.Request) bool {
 	return isChange(request) && (s.phase == phaseFrozen || s.phase == phaseActive && !s.copier.arePreserved(s.clipBlocks(findBlocks(request))))
 }
 
-// startCopies reads the unclaimed part of blocks, as far as memory allows. It reports whether all
+// startCopies reads the unclaimed blocks of a change, as far as memory allows. It reports whether all
 // those reads are submitted. If they are not, the gate is scheduled when a further call can progress.
-func (s *Snapshot) startCopies(blocks rangeset.Range) bool {
-	c, blocks := &s.copier, s.clipBlocks(blocks)
+func (s *Snapshot) startCopies(request *block.Request) bool {
+	c, blocks := &s.copier, s.clipBlocks(findBlocks(request))
 	for remaining := blocks; s.phase == phaseActive; {
 		if c.isWaiting {
 			return false
@@ -76,29 +76,31 @@ func (s *Snapshot) startCopies(blocks rangeset.Range) bool {
 		}
 		if !s.scratch.canBuffer(c.copyingBlockCount + next.Count) {
 			// A disk that keeps each single delay short must not throttle the guest without limit.
-			if s.scratch.measureBacklog() <= s.maxDelay {
+			if s.scratch.measureBacklog() <= s.maxScratchDelay {
 				return false
 			}
-			s.end(fmt.Errorf("the scratch disk needed more than %v (--max-delay) to write %d MiB", s.maxDelay, maxBufferedBlockCount*block.Size>>20))
+			s.end(fmt.Errorf("the scratch disk needed more than %v (--max-delay) to write %d MiB",
+				s.maxScratchDelay, maxBufferedBlockCount*block.Size>>20))
 			break
 		}
-		s.copyBlocks(next)
+		s.copyBlocks(next, s.growsForZeroings && isLargeZeroing(request))
 		remaining = rangeset.Between(next.End(), blocks.End())
 	}
 	return s.phase != phaseFrozen
 }
 
-func (s *Snapshot) copyBlocks(blocks rangeset.Range) {
+func (s *Snapshot) copyBlocks(blocks rangeset.Range, growsSpace bool) {
 	c := &s.copier
 	c.claimed.Add(blocks)
 	c.copying.Add(blocks)
 	c.copyingBlockCount += blocks.Count
-	s.callVolume(block.OpRead, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), func(read *block.Request) {
+	buffer := bufferpool.AllocateAligned(int(blocks.Count) * block.Size)
+	s.callVolume(newVolumeRequest(block.OpRead, blocks, buffer), func(read *block.Request) {
 		c.copying.Remove(blocks)
 		c.copyingBlockCount -= blocks.Count
 		if read.Err != nil {
 			s.end(fmt.Errorf("the volume failed to read the old content at offset %d: %w", read.Offset, read.Err))
-		} else if err := s.scratch.storeBlocks(blocks, read.Data); err != nil {
+		} else if err := s.scratch.storeBlocks(blocks, read.Data, growsSpace); err != nil {
 			s.end(err)
 		}
 	})
@@ -108,7 +110,7 @@ func (s *Snapshot) copyBlocks(blocks rangeset.Range) {
 func (s *Snapshot) claimHoles(blocks rangeset.Range) {
 	c := &s.copier
 	c.isWaiting = true
-	s.callVolume(block.OpExtents, blocks, nil, func(request *block.Request) {
+	s.callVolume(newVolumeRequest(block.OpExtents, blocks, nil), func(request *block.Request) {
 		c.isWaiting, c.mapped = false, blocks
 		if request.Err == nil { // Otherwise every block is read.
 			var holes rangeset.Set

@@ -21,11 +21,13 @@ import (
 
 // Device is a volume that can have snapshots. Every change of the volume must pass through it.
 type Device struct {
+	name     string
 	volume   block.Device
+	bitmaps  block.BitmapStore
 	executor eventloop.Executor
 	// gate is nil unless a snapshot exists, or its requests are not yet finished.
 	gate *gate
-	// clients counts the unreleased results of Manager.Open.
+	// clients counts the unreleased results of Manager.Open, and the unfinished calls of Manager.callDevices.
 	clients sync.WaitGroup
 }
 
@@ -49,8 +51,10 @@ func (d *Device) Submit(request *block.Request) {
 
 // Release implements block.Device.
 func (d *Device) Release(request *block.Request) {
-	if d.gate != nil && request.Op == block.OpZero {
-		d.gate.resetZeroingDelaysIfUnblocked()
+	if d.gate != nil && isLargeZeroing(request) && !d.gate.isQueueHidden() {
+		for _, s := range d.gate.snapshots {
+			s.queueDelay = 0
+		}
 	}
 	if d.gate == nil || !d.gate.cancelAdmission(request) {
 		d.volume.Release(request)
@@ -66,6 +70,9 @@ func (d *Device) notifyIdle(onIdle func()) {
 	}
 }
 
+// deepQueueLength is below the number of requests from which a volume may refuse admission.
+const deepQueueLength = 8
+
 // waiter is a guest's request that a snapshot delays.
 type waiter struct {
 	request   *block.Request
@@ -76,6 +83,9 @@ type waiter struct {
 //
 // The reads of the old content are submitted before a change is admitted, so that a change
 // which waits for the scratch disk holds no buffer that other volumes need.
+//
+// A large zeroing needs no buffer, but up to 1 GiB of copies. It is admitted first, so that the gate sees how long
+// the requests behind it wait. Other changes are not admitted while it waits.
 type gate struct {
 	device    *Device
 	snapshots []*Snapshot
@@ -83,12 +93,18 @@ type gate struct {
 	unadmitted []waiter
 	// unsubmitted holds changes and flushes, which reach the volume in the guest's order.
 	unsubmitted fifo.Queue[waiter]
-	isScheduled bool
-	onIdle      func()
+	// largeZeroingCount counts those in unsubmitted.
+	largeZeroingCount int
+	isScheduled       bool
+	onIdle            func()
 }
 
 func isChange(request *block.Request) bool {
 	return request.Op == block.OpWrite || request.Op == block.OpZero && !faultpoint.IsActive("snapshot-ignores-zeroing")
+}
+
+func isLargeZeroing(request *block.Request) bool {
+	return request.Op == block.OpZero && request.Length > block.MaxChunkSize
 }
 
 // findBlocks returns the blocks that request touches, wholly or partly.
@@ -104,13 +120,21 @@ func (g *gate) isPreserved(request *block.Request) bool {
 func (g *gate) startCopies(request *block.Request) bool {
 	areStarted := true
 	for _, s := range g.snapshots {
-		areStarted = s.startCopies(findBlocks(request)) && areStarted
+		areStarted = s.startCopies(request) && areStarted
 	}
 	return areStarted
 }
 
+// prepareAdmission reports whether a change that has its turn may be admitted.
+func (g *gate) prepareAdmission(request *block.Request) bool {
+	return isLargeZeroing(request) || g.largeZeroingCount == 0 && g.startCopies(request)
+}
+
 func (g *gate) delayAdmission(request *block.Request) bool {
-	if g.isPreserved(request) || len(g.unadmitted) == 0 && g.startCopies(request) {
+	if !isChange(request) || g.largeZeroingCount == 0 && g.isPreserved(request) {
+		return false
+	}
+	if len(g.unadmitted) == 0 && g.prepareAdmission(request) {
 		return false
 	}
 	g.unadmitted = append(g.unadmitted, waiter{request, g.device.executor.Now()})
@@ -131,16 +155,28 @@ func (g *gate) delaySubmission(request *block.Request) bool {
 	if !isOrdered || g.unsubmitted.Len() == 0 && g.isPreserved(request) {
 		return false
 	}
+	if isLargeZeroing(request) {
+		g.largeZeroingCount++
+	}
 	g.unsubmitted.Push(waiter{request, g.device.executor.Now()})
 	g.scheduleProgress()
 	return true
 }
 
+// isQueueHidden reports that large zeroings may keep a front end from taking its next request.
+func (g *gate) isQueueHidden() bool {
+	return g.largeZeroingCount >= deepQueueLength || g.largeZeroingCount > 0 && len(g.unadmitted) > 0
+}
+
 // measureDelay returns how long the oldest request that waits for s has been delayed.
+// By default, a few large zeroings count only through the requests behind them.
 func (g *gate) measureDelay(s *Snapshot) (delay time.Duration) {
-	for _, queue := range [][]waiter{g.unadmitted, g.unsubmitted.Items()} {
-		if index := slices.IndexFunc(queue, func(w waiter) bool { return s.isBlocking(w.request) }); index >= 0 {
-			delay = max(delay, g.device.executor.Now()-queue[index].startTime)
+	ignoresZeroings, isBehindZeroing := !s.boundsQueueDelay && g.largeZeroingCount < deepQueueLength, false
+	for _, w := range slices.Concat(g.unsubmitted.Items(), g.unadmitted) {
+		if isBlocked := s.isBlocking(w.request); ignoresZeroings && isLargeZeroing(w.request) {
+			isBehindZeroing = isBehindZeroing || isBlocked
+		} else if isBlocked || isBehindZeroing {
+			delay = max(delay, g.device.executor.Now()-w.startTime)
 		}
 	}
 	return delay
@@ -160,15 +196,18 @@ func (g *gate) makeProgress() {
 	for g.unsubmitted.Len() > 0 {
 		request := g.unsubmitted.Peek().request
 		if slices.ContainsFunc(g.snapshots, func(s *Snapshot) bool { return s.earlierCount == 0 && s.isBlocking(request) }) {
-			g.startCopies(request) // It may have been admitted before a snapshot existed.
+			g.startCopies(request) // It is a large zeroing, or was admitted before a snapshot existed.
 			break
 		}
 		for _, s := range g.snapshots {
 			s.earlierCount = max(0, s.earlierCount-1)
 		}
+		if isLargeZeroing(request) {
+			g.largeZeroingCount--
+		}
 		volume.Submit(g.unsubmitted.Pop().request)
 	}
-	for len(g.unadmitted) > 0 && g.startCopies(g.unadmitted[0].request) {
+	for len(g.unadmitted) > 0 && g.prepareAdmission(g.unadmitted[0].request) {
 		request := g.unadmitted[0].request
 		g.unadmitted = slices.Delete(g.unadmitted, 0, 1)
 		if volume.Admit(request) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/platform/store"
 )
 
@@ -70,6 +71,7 @@ func (e *fakeExecutor) Post(callback func()) {
 	e.schedule(e.lastPostTime-e.now, callback)
 }
 func (e *fakeExecutor) PostDeferrable(_ time.Duration, callback func()) { e.Post(callback) }
+func (e *fakeExecutor) GetWorkerIndex() int                             { return 0 }
 func (e *fakeExecutor) ExpectInput()                                    {}
 func (e *fakeExecutor) AnnounceWork(int)                                {}
 func (e *fakeExecutor) Defer(callback func())                           { e.schedule(0, callback) }
@@ -115,6 +117,8 @@ type fakeVolume struct {
 	// isReadFailing fails reads that start at a multiple of 64 KiB.
 	isReadFailing bool
 	readBytes     int64
+	// readDelay is added to each read.
+	readDelay time.Duration
 	// onSubmit and onChange may be nil.
 	onSubmit, onChange func(request *block.Request)
 }
@@ -188,6 +192,10 @@ func (v *fakeVolume) Submit(request *block.Request) {
 	}
 	if request.Op == block.OpWrite || request.Op == block.OpZero {
 		v.changes = append(v.changes, request)
+	}
+	if request.Op == block.OpRead && v.readDelay > 0 {
+		v.schedule(v.readDelay, func() { v.execute(request); complete() })
+		return
 	}
 	if v.random.IntN(8) == 0 {
 		v.execute(request)
@@ -286,6 +294,21 @@ func (f *fakeFile) Close() error {
 	return nil
 }
 
+// fakeBitmaps is a block.BitmapStore whose bitmaps stay empty.
+type fakeBitmaps struct{ bitmaps []block.Bitmap }
+
+func (f *fakeBitmaps) ListBitmaps() []block.Bitmap { return slices.Clone(f.bitmaps) }
+
+func (f *fakeBitmaps) StartBitmap(name string, done func(error)) {
+	f.bitmaps = append(f.bitmaps, block.Bitmap{Name: name, Extents: &rangeset.Set{}})
+	done(nil)
+}
+
+func (f *fakeBitmaps) DeleteBitmap(name string, done func(error)) {
+	f.bitmaps = slices.DeleteFunc(f.bitmaps, func(bitmap block.Bitmap) bool { return bitmap.Name == name })
+	done(nil)
+}
+
 // fixture is a volume with its Device.
 type fixture struct {
 	*fakeVolume
@@ -296,13 +319,15 @@ type fixture struct {
 // newFixture returns a volume in which each sector has version 1.
 func newFixture(s *simulation, size int64) *fixture {
 	volume := &fakeVolume{simulation: s, content: slices.Repeat(image{1}, int(size/block.SectorSize)), freeBufferCount: fakeBufferCount}
-	return &fixture{fakeVolume: volume, device: &Device{volume: volume, executor: &fakeExecutor{simulation: s}}, freeBytes: 1 << 30}
+	return &fixture{fakeVolume: volume, device: &Device{volume: volume, bitmaps: &fakeBitmaps{}, executor: &fakeExecutor{simulation: s}}, freeBytes: 1 << 30}
 }
 
 func (f *fixture) newSnapshot(spaceBytes int64) (*Snapshot, *fakeFile) {
 	file := &fakeFile{simulation: f.simulation}
 	return newSnapshot(f.device, options{
-		file: file, size: f.Size(), spaceBytes: spaceBytes, maxDelay: DefaultMaxDelay, logger: slog.New(slog.DiscardHandler),
+		clientExecutor: &fakeExecutor{simulation: f.simulation},
+		file:           file, size: f.Size(), spaceBytes: spaceBytes, maxDelay: defaultMaxDelay, maxScratchDelay: defaultMaxScratchDelay,
+		logger:       slog.New(slog.DiscardHandler),
 		minFreeBytes: 1 << 20, getFreeBytes: func() (int64, error) { return f.freeBytes, nil },
 	}), file
 }

@@ -61,7 +61,7 @@ func (f *fixture) requireContent(s *Snapshot, expected image) {
 func TestHungScratchDiskDelaysTheGuestOnce(t *testing.T) {
 	f, s, file := startSnapshot(t, limitTestSize)
 	file.isHung = true
-	require.LessOrEqual(t, f.overwriteVolume(s), DefaultMaxDelay+maxCheckInterval)
+	require.LessOrEqual(t, f.overwriteVolume(s), defaultMaxScratchDelay+maxCheckInterval)
 	f.requireFailure(s, "--max-delay")
 }
 
@@ -76,7 +76,7 @@ func TestHungScratchDiskFailsReads(t *testing.T) {
 func TestSlowScratchDiskDoesNotThrottleTheGuest(t *testing.T) {
 	f, s, file := startSnapshot(t, limitTestSize)
 	file.delay = 400 * time.Millisecond // 1.25 MiB/s.
-	require.LessOrEqual(t, f.overwriteVolume(s), DefaultMaxDelay+file.delay)
+	require.LessOrEqual(t, f.overwriteVolume(s), defaultMaxScratchDelay+file.delay)
 	f.requireFailure(s, "to write 8 MiB")
 }
 

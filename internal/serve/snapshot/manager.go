@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
 	"regexp"
@@ -15,12 +14,13 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/control/admin"
 )
 
 const (
-	// DefaultMaxDelay is the default of admin.SnapshotSpec.MaxDelay.
-	DefaultMaxDelay = 2 * time.Second
+	// By default, a slow scratch disk ends a snapshot long before the copies that a guest's own requests need.
+	defaultMaxDelay, defaultMaxScratchDelay = 20 * time.Second, 2 * time.Second
 	// A guest's own I/O timeout is usually 30 s.
 	minMaxDelay, maxMaxDelay = 10 * time.Millisecond, 25 * time.Second
 	// maxCountPerVolume bounds the reads that one write of a guest can cause.
@@ -31,8 +31,9 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Manager holds the snapshots of a node. Any goroutine may call its methods, but no event loop.
 type Manager struct {
-	directory string
-	logger    *slog.Logger
+	directory      string
+	clientExecutor eventloop.Executor
+	logger         *slog.Logger
 
 	// mutex is never held during I/O. Holding it orders the callbacks that are posted to a volume's loop.
 	mutex   sync.Mutex
@@ -46,8 +47,10 @@ type entry struct {
 	volumeName, name, id string
 	// creationTime is zero until every snapshot of the group is active.
 	creationTime time.Time
-	ctx          context.Context
-	cancel       context.CancelFunc
+	// earlierBitmaps is Snapshot.bitmaps without the snapshot's own, from creationTime on.
+	earlierBitmaps []block.Bitmap
+	ctx            context.Context
+	cancel         context.CancelFunc
 }
 
 // Export is a snapshot that clients can read.
@@ -57,22 +60,27 @@ type Export struct {
 	// Device belongs to Executor, and fails every change.
 	Device   block.Device
 	Executor eventloop.Executor
+	// Bitmaps has the changed extents by name, and Delta those of a delta export. Neither ever changes.
+	Bitmaps map[string]*rangeset.Set
+	Delta   *rangeset.Set
 	// Context is cancelled when the snapshot is deleted.
 	Context context.Context
 	// Release must be called once, when the client's requests are finished.
 	Release func()
 }
 
-// NewManager returns a Manager that creates its scratch files in directory.
-func NewManager(directory string, logger *slog.Logger) *Manager {
-	return &Manager{directory: directory, logger: logger, devices: map[string]*Device{}}
+// NewManager returns a Manager that creates its scratch files in directory. clientExecutor becomes Export.Executor.
+func NewManager(directory string, clientExecutor eventloop.Executor, logger *slog.Logger) *Manager {
+	return &Manager{directory: directory, clientExecutor: clientExecutor, logger: logger, devices: map[string]*Device{}}
 }
 
 // AddVolume returns the device that the front ends must use instead of volume, whose Size any goroutine may call.
-func (m *Manager) AddVolume(name string, executor eventloop.Executor, volume block.Device) *Device {
+func (m *Manager) AddVolume(
+	name string, executor eventloop.Executor, volume block.Device, bitmaps block.BitmapStore,
+) *Device {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.devices[name] = &Device{volume: volume, executor: executor}
+	m.devices[name] = &Device{name: name, volume: volume, bitmaps: bitmaps, executor: executor}
 	return m.devices[name]
 }
 
@@ -118,6 +126,23 @@ func (m *Manager) Create(ctx context.Context, spec admin.SnapshotSpec) ([]admin.
 	if err != nil {
 		return nil, err
 	}
+	if !spec.Track {
+		return m.createGroup(ctx, spec, devices)
+	}
+	var created []admin.Snapshot
+	started, err := m.startBitmaps(devices, spec.Name)
+	if err == nil {
+		created, err = m.createGroup(ctx, spec, devices)
+	}
+	if err != nil {
+		_ = m.deleteBitmaps(started, spec.Name) // One that remains is the base of no backup.
+	}
+	return created, err
+}
+
+func (m *Manager) createGroup(
+	ctx context.Context, spec admin.SnapshotSpec, devices []*Device,
+) ([]admin.Snapshot, error) {
 	allOptions, err := m.openScratchFiles(devices, spec.SpaceBytes)
 	if err != nil {
 		return nil, err
@@ -133,7 +158,10 @@ func (m *Manager) Create(ctx context.Context, spec admin.SnapshotSpec) ([]admin.
 		case <-ctx.Done():
 		}
 	}
-	return m.publishEntries(group, ctx.Err())
+	if err = ctx.Err(); err == nil && spec.Track {
+		err = m.flushDevices(devices)
+	}
+	return m.publishEntries(group, err)
 }
 
 // findDevicesLocked returns the devices of spec, if each can take the snapshot.
@@ -147,9 +175,9 @@ func (m *Manager) findDevicesLocked(spec admin.SnapshotSpec) (devices []*Device,
 		}
 		switch {
 		case m.devices[volumeName] == nil:
-			return nil, fmt.Errorf("volume %.60q does not exist", volumeName)
+			return nil, admin.Errorf(admin.NotFound, "volume %.60q does not exist", volumeName)
 		case slices.Contains(names, spec.Name):
-			return nil, fmt.Errorf("volume %s already has a snapshot %s: delete it, or choose another name", volumeName, spec.Name)
+			return nil, admin.Errorf(admin.AlreadyExists, "volume %s already has a snapshot %s: delete it, or choose another name", volumeName, spec.Name)
 		case len(names) >= maxCountPerVolume:
 			return nil, fmt.Errorf("volume %s has the maximum of %d snapshots: delete one of %s", volumeName, maxCountPerVolume, strings.Join(names, ", "))
 		}
@@ -162,11 +190,14 @@ func (m *Manager) startEntries(spec admin.SnapshotSpec, devices []*Device, allOp
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if current, err := m.findDevicesLocked(spec); err != nil || !slices.Equal(current, devices) {
-		return nil, cmp.Or(err, errors.New("a volume or this node's role changed during the creation"))
+		return nil, cmp.Or(err, errVolumeChanged)
 	}
 	var snapshots []*Snapshot
 	for index, options := range allOptions {
-		options.maxDelay = cmp.Or(spec.MaxDelay, DefaultMaxDelay)
+		options.clientExecutor = m.clientExecutor
+		options.maxDelay = cmp.Or(spec.MaxDelay, defaultMaxDelay)
+		options.maxScratchDelay = cmp.Or(spec.MaxDelay, defaultMaxScratchDelay)
+		options.boundsQueueDelay, options.growsForZeroings = spec.MaxDelay != 0, spec.SpaceBytes == 0
 		options.logger = m.logger.With("volume", spec.Volumes[index], "snapshot", spec.Name)
 		e := &entry{Snapshot: newSnapshot(devices[index], options), volumeName: spec.Volumes[index], name: spec.Name, id: rand.Text()}
 		e.ctx, e.cancel = context.WithCancel(context.Background())
@@ -193,6 +224,7 @@ func (m *Manager) publishEntries(group []*entry, err error) (created []admin.Sna
 	now := time.Now().UTC().Truncate(time.Millisecond)
 	for _, e := range group {
 		e.creationTime = now
+		e.earlierBitmaps = slices.DeleteFunc(e.bitmaps, func(bitmap block.Bitmap) bool { return bitmap.Name == e.name })
 		created = append(created, e.describe())
 	}
 	return created, nil
@@ -232,7 +264,9 @@ func (m *Manager) List() (snapshots []admin.Snapshot) {
 }
 
 // Open returns the snapshot called name of a volume, unless it has failed.
+// After admin.DeltaSeparator, name selects a bitmap.
 func (m *Manager) Open(volumeName, name string) (Export, error) {
+	name, since, isDelta := strings.Cut(name, admin.DeltaSeparator)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	index := slices.IndexFunc(m.entries, func(e *entry) bool { return e.volumeName == volumeName && e.name == name && !e.creationTime.IsZero() })
@@ -243,14 +277,26 @@ func (m *Manager) Open(volumeName, name string) (Export, error) {
 	if failure := e.getFailure(); failure != nil {
 		return Export{}, fmt.Errorf("snapshot %s has failed: %w", e.describe().GetExportName(), failure)
 	}
+	opened := Export{ID: e.id, Device: &e.reader, Executor: m.clientExecutor, Context: e.ctx}
+	opened.Release, opened.Bitmaps = e.device.clients.Done, map[string]*rangeset.Set{}
+	for _, bitmap := range e.earlierBitmaps {
+		opened.Bitmaps[bitmap.Name] = bitmap.Extents
+	}
+	if opened.Delta = opened.Bitmaps[since]; opened.Delta != nil {
+		opened.Device = deltaReader{&e.reader, opened.Delta}
+	} else if isDelta {
+		return Export{}, fmt.Errorf("snapshot %s has no earlier bitmap %.70q: make a full backup",
+			e.describe().GetExportName(), since)
+	}
 	e.device.clients.Add(1)
-	return Export{ID: e.id, Device: &e.reader, Executor: e.device.executor, Context: e.ctx, Release: e.device.clients.Done}, nil
+	return opened, nil
 }
 
 func (e *entry) describe() admin.Snapshot {
 	described := admin.Snapshot{
 		Volume: e.volumeName, Name: e.name, ID: e.id, State: admin.SnapshotReady, CreationTime: e.creationTime,
-		Size: e.size, UsedBytes: e.scratch.usedBytes.Load(), SpaceBytes: e.spaceBytes,
+		Size: e.size, UsedBytes: e.scratch.usedBytes.Load(), SpaceBytes: min(e.size, e.scratch.spaceBytes.Load()),
+		Bitmaps: e.device.describeBitmaps(e.earlierBitmaps, e.size),
 	}
 	if failure := e.getFailure(); failure != nil {
 		described.State, described.Failure = admin.SnapshotFailed, failure.Error()

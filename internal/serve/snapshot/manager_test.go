@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/control/admin"
+	"twindisk/test/support/blocktest"
 )
 
 // TestInterruptedCreationLeavesNoSnapshot interrupts a creation while the second of its two volumes flushes.
@@ -28,18 +28,19 @@ func TestInterruptedCreationLeavesNoSnapshot(t *testing.T) {
 			require.NoError(t, err)
 			defer group.Close()
 			loop := group.NewLoop()
-			m, second := NewManager(t.TempDir(), slog.New(slog.DiscardHandler)), blocktest.NewMemoryDevice(loop, 1<<20)
-			m.AddVolume("first", loop, blocktest.NewMemoryDevice(loop, 1<<20))
-			m.AddVolume("second", loop, second)
+			m, second := NewManager(t.TempDir(), loop, slog.New(slog.DiscardHandler)), blocktest.NewMemoryDevice(loop, 1<<20)
+			m.AddVolume("first", loop, blocktest.NewMemoryDevice(loop, 1<<20), &fakeBitmaps{})
+			m.AddVolume("second", loop, second, &fakeBitmaps{})
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			second.SetHook(func(_ *block.Request, complete func(error)) {
 				go func() { complete(interrupt(m, cancel)) }()
 			})
-			spec := admin.SnapshotSpec{Volumes: []string{"first", "second"}, Name: "s"}
+			spec := admin.SnapshotSpec{Volumes: []string{"first", "second"}, Name: "s", Track: true}
 			_, err = m.Create(ctx, spec)
 			require.ErrorContains(t, err, message)
 			require.Empty(t, m.List())
+			require.Empty(t, m.ListBitmaps())
 			_, err = m.Open("first", "s")
 			require.ErrorContains(t, err, "has no snapshot")
 
@@ -47,6 +48,7 @@ func TestInterruptedCreationLeavesNoSnapshot(t *testing.T) {
 			created, err := m.Create(t.Context(), spec)
 			require.NoError(t, err)
 			require.Equal(t, created, m.List())
+			require.Len(t, m.ListBitmaps(), 2)
 			m.RemoveVolume("first")()
 			m.RemoveVolume("second")()
 			require.Empty(t, m.List())

@@ -104,7 +104,7 @@ func (v *modelVolume) runQueue(depth *int) {
 	startTime, isAdmitted := v.now, false
 	finish := func() {
 		// The limit applies to the admission and to the submission.
-		require.Less(v.t, v.now-startTime, 2*(DefaultMaxDelay+2*maxCheckInterval), "the guest has stalled")
+		require.Less(v.t, v.now-startTime, 2*(defaultMaxScratchDelay+2*maxCheckInterval), "the guest has stalled")
 		v.device.Release(request)
 		v.activeCount--
 		*depth--
@@ -210,7 +210,7 @@ func (m *modelSnapshot) injectFault(all []*modelSnapshot) {
 			m.end(errDeleted)
 		})
 	case 4:
-		m.scratch.spaceBytes = 1 << 20
+		m.scratch.spaceBytes.Store(1 << 20)
 	default:
 		m.volume.isReadFailing = true
 		for _, other := range all {

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"slices"
+	"time"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
@@ -13,16 +14,22 @@ const (
 	maxReadCount = 6
 	// maxExtentCount bounds the result of OpExtents. The rest of its range is reported as data.
 	maxExtentCount = 1024
+	// maxReadDeferral is the time for which guests' requests may pass a client's.
+	maxReadDeferral = 200 * time.Microsecond
 )
 
 // reader is a snapshot as a read-only block.Device. It has buffers of its own, so that
 // a slow client or scratch disk holds none that the guest needs.
+//
+// The methods of block.Device run on options.clientExecutor, so that the copies to the clients delay no guest.
+// A submitted request moves to the volume's loop, and back.
 type reader struct {
 	snapshot      *Snapshot
 	admittedCount int
 	unadmitted    []*block.Request
-	submitted     []*block.Request
 	freeBuffers   [][]byte
+	// submitted belongs to the volume's loop.
+	submitted []*block.Request
 }
 
 func (r *reader) Size() int64 { return r.snapshot.size }
@@ -56,13 +63,13 @@ func (r *reader) Release(request *block.Request) {
 		r.unadmitted = slices.DeleteFunc(r.unadmitted, func(other *block.Request) bool { return other == request })
 		return
 	}
-	if r.snapshot.phase != phaseEnded { // Otherwise a read may still fill it.
+	if r.snapshot.getFailure() == nil { // Otherwise a read may still fill it.
 		r.freeBuffers = append(r.freeBuffers, buffer)
 	}
 	r.admittedCount--
 	request.DeviceState, request.Data = nil, nil
 	if len(r.unadmitted) > 0 {
-		r.snapshot.device.executor.Defer(r.admitWaiting)
+		r.snapshot.clientExecutor.Defer(r.admitWaiting)
 	}
 }
 
@@ -76,6 +83,10 @@ func (r *reader) admitWaiting() {
 }
 
 func (r *reader) Submit(request *block.Request) {
+	r.snapshot.device.executor.PostDeferrable(maxReadDeferral, func() { r.startRequest(request) })
+}
+
+func (r *reader) startRequest(request *block.Request) {
 	r.submitted = append(r.submitted, request)
 	switch {
 	case r.snapshot.phase != phaseActive || request.Op == block.OpWrite || request.Op == block.OpZero:
@@ -91,13 +102,17 @@ func (r *reader) Submit(request *block.Request) {
 
 func (r *reader) complete(request *block.Request, err error) {
 	r.submitted = slices.DeleteFunc(r.submitted, func(other *block.Request) bool { return other == request })
-	request.Err = err
-	request.OnDone()
+	r.snapshot.clientExecutor.Post(func() {
+		if request.Err = err; r.snapshot.getFailure() != nil {
+			request.Err = block.ErrIO
+		}
+		request.OnDone()
+	})
 }
 
 // failReads follows the end of the snapshot, after which neither the volume nor the scratch file completes a request.
 func (r *reader) failReads() {
-	r.freeBuffers = nil
+	r.snapshot.clientExecutor.Post(func() { r.freeBuffers = nil })
 	for len(r.submitted) > 0 {
 		r.complete(r.submitted[0], block.ErrIO)
 	}
@@ -114,7 +129,9 @@ func (r *reader) readBlocks(request *block.Request) {
 		replacePreserved()
 		return
 	}
-	s.callVolume(block.OpRead, blocks, buffer[:blocks.Count*block.Size], func(read *block.Request) {
+	read := newVolumeRequest(block.OpRead, blocks, buffer[:blocks.Count*block.Size])
+	read.IsBackground = true
+	s.callVolume(read, func(read *block.Request) {
 		if read.Err != nil {
 			r.complete(request, read.Err)
 		} else {
@@ -126,7 +143,7 @@ func (r *reader) readBlocks(request *block.Request) {
 // listExtents takes the state of preserved blocks from the scratch file, and that of the others from the volume.
 func (r *reader) listExtents(request *block.Request) {
 	s, blocks := r.snapshot, findBlocks(request)
-	s.callVolume(block.OpExtents, blocks, nil, func(listing *block.Request) {
+	s.callVolume(newVolumeRequest(block.OpExtents, blocks, nil), func(listing *block.Request) {
 		data := collectBlocks(listing.Extents)
 		data.RemoveSet(&s.copier.claimed)
 		for _, source := range []*rangeset.Set{&s.scratch.stored, &s.copier.copying} {

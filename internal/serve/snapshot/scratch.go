@@ -35,6 +35,42 @@ type location struct {
 	checksum uint32
 }
 
+// slotIndex finds the stored blocks. It takes 4 bytes for each, and an element of a map for each run.
+type slotIndex struct {
+	stored rangeset.Set
+	// firstSlots has the slot of the first block of each run, whose other blocks have the next slots.
+	firstSlots map[uint32]uint32
+	// checksums is indexed by slot/segmentBlockCount.
+	checksums []*[segmentBlockCount]uint32
+	slotCount uint32
+}
+
+// addBlock returns the slot of a block. With continuesRun, the previous call has added the previous block.
+func (i *slotIndex) addBlock(blockIndex int64, content []byte, continuesRun bool) (slot uint32) {
+	slot = i.slotCount
+	i.slotCount++
+	if slot%segmentBlockCount == 0 {
+		i.checksums = append(i.checksums, new([segmentBlockCount]uint32))
+	}
+	i.checksums[slot/segmentBlockCount][slot%segmentBlockCount] = uint32(xxh3.Hash(content))
+	if i.stored.Add(rangeset.Range{First: blockIndex, Count: 1}); !continuesRun {
+		i.firstSlots[uint32(blockIndex)] = slot
+	}
+	return slot
+}
+
+func (i *slotIndex) findBlock(blockIndex int64) (found location, isStored bool) {
+	if !i.stored.Contains(blockIndex) {
+		return location{}, false
+	}
+	for offset := uint32(0); ; offset++ { // A run has at most maxChunkBlockCount blocks.
+		if slot, isFirst := i.firstSlots[uint32(blockIndex)-offset]; isFirst {
+			slot += offset
+			return location{slot, i.checksums[slot/segmentBlockCount][slot%segmentBlockCount]}, true
+		}
+	}
+}
+
 // segment is a part of the scratch file that is still in memory.
 type segment struct {
 	data     []byte
@@ -49,16 +85,14 @@ type operationQueue struct {
 
 // scratch appends the old content of blocks to a file, which is never synced. Zero blocks take no space.
 type scratch struct {
-	executor   eventloop.Executor
-	file       store.File
-	spaceBytes int64
+	executor eventloop.Executor
+	file     store.File
 	// onEvent is called when buffer memory becomes free, and with an error when the file fails.
 	onEvent func(err error)
-	// usedBytes may be read by any goroutine.
-	usedBytes atomic.Int64
+	// usedBytes and its limit may be read by any goroutine.
+	usedBytes, spaceBytes atomic.Int64
 
-	stored    rangeset.Set
-	locations map[uint32]location
+	slotIndex
 	// segments is indexed by slot/segmentBlockCount.
 	segments     map[uint32]*segment
 	freeSegments []*segment
@@ -69,7 +103,10 @@ type scratch struct {
 }
 
 func newScratch(executor eventloop.Executor, file store.File, spaceBytes int64, onEvent func(error)) *scratch {
-	return &scratch{executor: executor, file: file, spaceBytes: spaceBytes, onEvent: onEvent, locations: map[uint32]location{}, segments: map[uint32]*segment{}}
+	s := &scratch{executor: executor, file: file, onEvent: onEvent, segments: map[uint32]*segment{}}
+	s.firstSlots = map[uint32]uint32{}
+	s.spaceBytes.Store(spaceBytes)
+	return s
 }
 
 func sliceBlock(data []byte, index int64) []byte { return data[index*block.Size:][:block.Size] }
@@ -82,7 +119,7 @@ func (s *scratch) canBuffer(blockCount int64) bool {
 func (s *scratch) measureBacklog() (age time.Duration) {
 	now := s.executor.Now()
 	for index, buffered := range s.segments {
-		if int(index) < len(s.locations)/segmentBlockCount {
+		if index < s.slotCount/segmentBlockCount {
 			age = max(age, now-buffered.fullTime)
 		}
 	}
@@ -100,27 +137,31 @@ func (s *scratch) measureStall() time.Duration {
 func (s *scratch) isIdle() bool { return s.reads.activeCount+s.writes.activeCount == 0 }
 
 // storeBlocks copies data, which is the content of blocks. None of them may be stored already.
-func (s *scratch) storeBlocks(blocks rangeset.Range, data []byte) error {
+func (s *scratch) storeBlocks(blocks rangeset.Range, data []byte, growsSpace bool) error {
+	continuesRun := false
 	for index := range blocks.Count {
 		content := sliceBlock(data, index)
 		if bytes.Equal(content, zeroBlock[:]) {
+			continuesRun = false
 			continue
 		}
-		slot := uint32(len(s.locations))
-		if (int64(slot)+1)*block.Size > s.spaceBytes {
-			return fmt.Errorf("the guest overwrote more than its %s of scratch space (--space)", humanize.IBytes(uint64(s.spaceBytes)))
+		if growsSpace {
+			s.spaceBytes.Add(block.Size)
+		} else if spaceBytes := s.spaceBytes.Load(); (int64(s.slotCount)+1)*block.Size > spaceBytes {
+			return fmt.Errorf("the guest overwrote more than its %s of scratch space (--space)",
+				humanize.IBytes(uint64(spaceBytes)))
 		}
+		slot := s.addBlock(blocks.First+index, content, continuesRun)
+		continuesRun = true
 		if slot%segmentBlockCount == 0 {
 			s.segments[slot/segmentBlockCount] = s.allocateSegment()
 		}
 		copy(sliceBlock(s.segments[slot/segmentBlockCount].data, int64(slot%segmentBlockCount)), content)
-		s.locations[uint32(blocks.First+index)] = location{slot, uint32(xxh3.Hash(content))}
-		s.stored.Add(rangeset.Range{First: blocks.First + index, Count: 1})
 		if slot%segmentBlockCount == segmentBlockCount-1 {
 			s.writeSegment(slot / segmentBlockCount)
 		}
 	}
-	s.usedBytes.Store(int64(len(s.locations)) * block.Size)
+	s.usedBytes.Store(int64(s.slotCount) * block.Size)
 	return nil
 }
 
@@ -156,7 +197,7 @@ func (s *scratch) loadBlocks(blocks rangeset.Range, isSelected func(index int64)
 		if !isSelected(blocks.First + index) {
 			continue
 		}
-		found, isStored := s.locations[uint32(blocks.First+index)]
+		found, isStored := s.findBlock(blocks.First + index)
 		last := len(runs) - 1
 		if !isStored {
 			clear(sliceBlock(data, index))
@@ -225,7 +266,7 @@ func (s *scratch) startWaiting(queue *operationQueue) {
 // close frees the memory now, and the file once its operations in flight have ended.
 func (s *scratch) close() {
 	s.isClosed = true
-	s.stored, s.locations, s.segments, s.freeSegments = rangeset.Set{}, nil, nil, nil
+	s.slotIndex, s.segments, s.freeSegments = slotIndex{}, nil, nil
 	s.reads.waiting, s.writes.waiting = fifo.Queue[*store.Op]{}, fifo.Queue[*store.Op]{}
 	s.usedBytes.Store(0)
 	s.closeFileIfIdle()

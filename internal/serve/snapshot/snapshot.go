@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/platform/store"
 )
@@ -36,11 +37,18 @@ const (
 
 // options are the resources and limits of one Snapshot.
 type options struct {
+	// clientExecutor runs the clients' connections.
+	clientExecutor eventloop.Executor
 	// file is the empty scratch file. The snapshot closes it.
 	file store.File
 	// size is the volume's size in bytes, and spaceBytes bounds the content of file.
 	size, spaceBytes int64
-	maxDelay         time.Duration
+	// growsForZeroings adds what large zeroings copy to spaceBytes. Only the free space then bounds that.
+	growsForZeroings bool
+	// maxDelay bounds the wait of a request, and maxScratchDelay the age of a backlog for which one waits.
+	maxDelay, maxScratchDelay time.Duration
+	// boundsQueueDelay applies maxDelay to Snapshot.queueDelay too.
+	boundsQueueDelay bool
 	// getFreeBytes blocks. The snapshot fails when its result is below minFreeBytes.
 	getFreeBytes func() (int64, error)
 	minFreeBytes int64
@@ -58,13 +66,16 @@ type Snapshot struct {
 	// settled is closed when the snapshot becomes active, or ends before that.
 	settled chan struct{}
 
+	// bitmaps has those of the volume at the snapshot's instant, once it is active.
+	bitmaps []block.Bitmap
+
 	onFrozen                 func()
 	isDrained, isGroupFrozen bool
 	// earlierCount is the number of requests at the head of gate.unsubmitted that precede the snapshot's instant.
 	earlierCount       int
 	volumeRequestCount int
-	// zeroingDelay estimates for how long zeroings have held the front ends' queues.
-	zeroingDelay    time.Duration
+	// queueDelay estimates for how long large zeroings have held requests in a front end, where the gate cannot see them.
+	queueDelay      time.Duration
 	isCheckingSpace bool
 	copier          copier
 	scratch         *scratch
@@ -116,7 +127,7 @@ func (s *Snapshot) start() {
 	s.checkHealth()
 	s.earlierCount = s.gate.unsubmitted.Len()
 	s.onFrozen()
-	s.callVolume(block.OpFlush, rangeset.Range{}, nil, func(flush *block.Request) {
+	s.callVolume(newVolumeRequest(block.OpFlush, rangeset.Range{}, nil), func(flush *block.Request) {
 		if flush.Err != nil {
 			s.end(fmt.Errorf("the volume failed a flush: %w", flush.Err))
 		}
@@ -127,17 +138,24 @@ func (s *Snapshot) start() {
 
 func (s *Snapshot) activateIfReady() {
 	if s.phase == phaseFrozen && s.isDrained && s.isGroupFrozen {
-		s.phase = phaseActive
+		s.phase, s.bitmaps = phaseActive, s.device.bitmaps.ListBitmaps()
 		close(s.settled)
 		s.gate.scheduleProgress()
 	}
 }
 
-// callVolume runs a request of the snapshot's own, and calls onDone unless the snapshot has ended by then. buffer receives
-// the blocks of a read. The request takes no buffer of the volume, since the changes that wait for it may hold them all.
-func (s *Snapshot) callVolume(op block.Op, blocks rangeset.Range, buffer []byte, onDone func(request *block.Request)) {
+// newVolumeRequest returns a request of the snapshot's own. buffer receives the blocks of a read.
+// The request takes no buffer of the volume, since the changes that wait for it may hold them all.
+func newVolumeRequest(op block.Op, blocks rangeset.Range, buffer []byte) *block.Request {
+	return &block.Request{
+		Op: op, IsBarrier: op == block.OpFlush, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size,
+		BypassesPool: true, Data: buffer,
+	}
+}
+
+// callVolume runs a result of newVolumeRequest, and calls onDone unless the snapshot has ended by then.
+func (s *Snapshot) callVolume(request *block.Request, onDone func(request *block.Request)) {
 	volume := s.device.volume
-	request := &block.Request{Op: op, IsBarrier: op == block.OpFlush, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size, BypassesPool: true, Data: buffer}
 	request.OnDone = func() {
 		if s.phase != phaseEnded {
 			onDone(request)
@@ -159,14 +177,18 @@ func (s *Snapshot) checkHealth() {
 		return
 	}
 	interval := min(s.maxDelay/checksPerMaxDelay, maxCheckInterval)
-	if s.updateZeroingDelay(interval); s.gate.measureDelay(s) > s.maxDelay {
+	if s.boundsQueueDelay && s.gate.isQueueHidden() {
+		s.queueDelay += interval
+	} else {
+		s.queueDelay = 0
+	}
+	if max(s.gate.measureDelay(s), s.queueDelay) > s.maxDelay {
 		s.end(fmt.Errorf("it delayed a request of the guest for more than %v (--max-delay)", s.maxDelay))
-	} else if s.zeroingDelay > s.maxDelay {
-		s.end(fmt.Errorf("consecutive discards or write-zeroes requests blocked the guest's queue for more than %v (--max-delay)", s.maxDelay))
 	} else if timeout := max(minScratchTimeout, s.maxDelay); s.scratch.measureStall() > timeout {
 		s.end(fmt.Errorf("the scratch disk completed no operation for %v", timeout))
 	} else {
 		s.checkFreeSpace()
+		s.gate.scheduleProgress() // startCopies checks the backlog.
 		s.device.executor.After(interval, s.checkHealth)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/serve/attachment"
@@ -20,11 +19,12 @@ import (
 	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/tools/guest/client"
 	"twindisk/test/granttest"
+	"twindisk/test/support/blocktest"
 )
 
 type singleExport struct{ export nbd.Export }
 
-func (singleExport) LookUp(nbd.OpenRequest) error               { return nil }
+func (singleExport) LookUp(nbd.OpenRequest) ([]string, error)   { return nil, nil }
 func (singleExport) ListNames(int) []string                     { return nil }
 func (e singleExport) Open(nbd.OpenRequest) (nbd.Export, error) { return e.export, nil }
 

@@ -119,14 +119,21 @@ func (a *Arbiter) listVolumes() []*volume {
 // the primary, because such a peer lets its VMs run without calling this node.
 func (a *Arbiter) RecordPeerContact() { a.peerSilence, a.lastTick = 0, a.options.Scheduler.Now() }
 
-// IsUsedByPeer reports that a client of the other node holds the exported volume with id.
+// IsUsedByPeer reports that a client of the other node may hold the volume with id. The attachment of a volume that is
+// not exported is unknown, so the peer's report decides, and until its first one any client may.
 func (a *Arbiter) IsUsedByPeer(id uint64) bool {
 	v := a.volumes[id]
 	if v == nil {
-		return false
+		reported := a.reports[a.options.Self.Peer()].grantsByVolume
+		isHeld := slices.ContainsFunc(reported[id], func(grant ReportedGrant) bool { return grant.Usage != Detached && grant.Usage != Idle })
+		return a.volumes != nil && !a.doClientsFollowRole() && (reported == nil || isHeld)
 	}
 	current := a.getAttachment(v, OpenTool, a.options.Self)
 	return current.Holder != NoHolder && current.Node != a.options.Self
+}
+
+func (a *Arbiter) doClientsFollowRole() bool {
+	return a.options.DoClientsFollowRole != nil && a.options.DoClientsFollowRole()
 }
 
 func (a *Arbiter) isServing() bool { return a.volumes != nil && a.options.IsServing() }

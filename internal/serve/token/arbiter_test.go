@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/task"
 	"twindisk/test/simulation/world"
+	"twindisk/test/support/blocktest"
 )
 
 // fixture is a primary with one volume, in virtual time. test/simulation/attachments has both nodes and the faults.

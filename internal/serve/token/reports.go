@@ -30,7 +30,7 @@ func (n *nodeReport) record(call Call) {
 
 // getAttachment returns the attachment of v for a call with op, without a holder that its node has reported gone.
 func (a *Arbiter) getAttachment(v *volume, op Op, caller block.NodeID) Attachment {
-	if v.attachment.Node != a.options.Self && a.options.DoClientsFollowRole != nil && a.options.DoClientsFollowRole() {
+	if v.attachment.Node != a.options.Self && a.doClientsFollowRole() {
 		return v.attachment.applyReport(nil, op, caller)
 	}
 	reported := a.reports[v.attachment.Node].grantsByVolume

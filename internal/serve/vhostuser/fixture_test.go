@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
-	"twindisk/internal/base/logtest"
 	"twindisk/internal/serve/attachment"
 	"twindisk/test/granttest"
+	"twindisk/test/support/blocktest"
+	"twindisk/test/support/logtest"
 )
 
 const (

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/prefetch"
 )
 
 // A front end is served only once it has a Grant. One that reads the configuration space before it starts a queue may
@@ -46,12 +45,6 @@ func (d *grantedDevice) isWritable() bool { return d.grant != nil && d.grant.IsW
 
 // Size implements block.Device. Any goroutine may call it.
 func (d *grantedDevice) Size() int64 { return d.volume.Size() }
-
-// AddWorkingSet implements prefetch.Owner.
-func (d *grantedDevice) AddWorkingSet(s *prefetch.Set) {
-	prefetch.Add(s, d)
-	prefetch.AddOwner(s, d.Device)
-}
 
 // acquireGrant precedes the connection's first request.
 func (c *connection) acquireGrant(isBoot bool) error {

@@ -7,17 +7,15 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
-	"twindisk/internal/base/prefetch"
 	"twindisk/internal/serve/vhostuser/virtqueue"
 )
 
 // queue moves the requests of one virtqueue to the block device, in ring order,
 // and their results back. It belongs to the loop.
 type queue struct {
-	workingSet prefetch.Set
-	device     *device
-	index      int
-	config     virtqueue.Config
+	device *device
+	index  int
+	config virtqueue.Config
 
 	ring        *virtqueue.Queue // Nil while the queue is stopped.
 	isMapped    bool             // The ring lies in the current guest memory.
@@ -61,7 +59,6 @@ func (q *queue) start() error {
 		return err
 	}
 	q.isMapped = true
-	q.updateWorkingSet()
 	q.isEnabled = q.isEnabled || d.features&featureProtocolFeatures == 0
 	// An earlier daemon may have been killed between publishing and signaling.
 	d.signaler.signal(q.call)
@@ -101,7 +98,6 @@ func (q *queue) canFetch() bool {
 // process submits requests until the ring is empty or a limit is reached. It also
 // handles kicks: their watcher is edge-triggered, so the eventfd is never read.
 func (q *queue) process() {
-	q.workingSet.Load()
 	d := q.device
 	if !q.isMapped || d.isAborted {
 		return
@@ -231,6 +227,8 @@ func (c *chunk) deliverResult() error {
 	r := c.parent
 	if c.Err != nil {
 		r.status = statusIOError
+		// The primary may refuse a stale token before this node has fenced the guest, which must get no answer.
+		r.isAbandoned = r.isAbandoned || errors.Is(c.Err, block.ErrFenced)
 	} else if c.Op == block.OpRead {
 		c.storeReadData()
 	}

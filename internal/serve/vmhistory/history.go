@@ -4,6 +4,7 @@
 package vmhistory
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -50,7 +51,8 @@ type vm struct {
 	attachment.Process
 	Name         string `json:"name,omitzero"`
 	IsHypervisor bool   `json:"is_hypervisor,omitzero"`
-	// Term is the node's promotion term when the process last opened a volume, or 0 on the secondary.
+	// Term is the node's promotion term in which the process may write, or 0 on the secondary.
+	// A reconnection does not change it, because that is admitted before the primary has checked its token.
 	Term uint64 `json:"term"`
 	// Disks is keyed by the volume's qualified name.
 	Disks map[string]*disk `json:"disks"`
@@ -133,10 +135,16 @@ func replaceFile(path string, content []byte) error {
 }
 
 // SetTerm precedes the first client of each promotion. term is 0 while the node is not the primary.
-func (h *History) SetTerm(term uint64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.term = term
+// keepsVMs means that the running VMs follow the node into that term.
+func (h *History) SetTerm(term uint64, keepsVMs bool) {
+	h.update(func() {
+		h.term = term
+		for _, v := range h.vms {
+			if keepsVMs && v.IsRunning() {
+				v.Term = term
+			}
+		}
+	})
 }
 
 func (h *History) findVM(process attachment.Process) *vm {
@@ -184,7 +192,7 @@ func (h *History) Connect(client attachment.Client, volume string, access Access
 			d.HasStarted, d.IsRunning = true, true
 		}
 		d.connectionCount++
-		v.Term, v.Disks[volume], d.Access, c = h.term, d, access, &Connection{h, d}
+		v.Term, v.Disks[volume], d.Access, c = cmp.Or(v.Term, h.term), d, access, &Connection{h, d}
 	})
 	return c
 }

@@ -47,6 +47,23 @@ func TestNBDVMThatExitsWithoutAWriteIsOff(t *testing.T) {
 	require.False(t, vms[1].HasStarted)
 }
 
+func TestOnlyAKeptVMEntersTheNextTerm(t *testing.T) {
+	for _, keepsVMs := range []bool{false, true} {
+		directory := t.TempDir()
+		history := vmhistory.Open(directory, slog.Default())
+		client, kill := startVM(t, "guest")
+		defer kill()
+		history.SetTerm(1, keepsVMs)
+		history.Connect(client, "data+1", vmhistory.VhostUser)
+
+		history = vmhistory.Open(directory, slog.Default())
+		history.SetTerm(2, keepsVMs)
+		require.Equal(t, keepsVMs, history.ListVMs()[0].IsOfThisTerm, "before the reconnection")
+		history.Connect(client, "data+1", vmhistory.VhostUser)
+		require.Equal(t, keepsVMs, history.ListVMs()[0].IsOfThisTerm, "after the reconnection")
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	f.Add([]byte(`[null, {"disks": {"a": null}}, {"pid": 1, "disks": {"a+1": {"access": "nbd-reader"}}}]`), false)
 	f.Add([]byte("\x00\x00\x00\x00"+`{"vm": {"pid": 1, "is_hypervisor": true}, "owner": null}`), true)

@@ -16,7 +16,7 @@ type VM struct {
 	Name         string
 	IsHypervisor bool
 	IsRunning    bool
-	// IsOfThisTerm means that it has opened a volume since the node's latest role change.
+	// IsOfThisTerm means that it has started since the node's latest role change, or may outlive that.
 	IsOfThisTerm bool
 	// MustRestart means that the node has asked it to stop for a switchover.
 	MustRestart bool

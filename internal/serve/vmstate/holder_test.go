@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/token"
+	"twindisk/test/support/blocktest"
 )
 
 const volumeID, volumeSize = 1, 1 << 20
@@ -150,8 +150,8 @@ func (d gatedDisk) Submit(request *block.Request) {
 
 // The methods of nbd.Exports.
 
-func (p *primary) ListNames(int) []string       { return nil }
-func (p *primary) LookUp(nbd.OpenRequest) error { return nil }
+func (p *primary) ListNames(int) []string                   { return nil }
+func (p *primary) LookUp(nbd.OpenRequest) ([]string, error) { return nil, nil }
 
 func (p *primary) Open(request nbd.OpenRequest) (export nbd.Export, err error) {
 	err = p.runTask(func(t *task.Task) error {

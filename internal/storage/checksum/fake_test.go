@@ -49,6 +49,7 @@ func (h *fakeHost) getFiles() [2]store.File { return [2]store.File{h.files[0], h
 
 func (h *fakeHost) Post(callback func())                            { h.posted = append(h.posted, callback) }
 func (h *fakeHost) PostDeferrable(_ time.Duration, callback func()) { h.Post(callback) }
+func (h *fakeHost) GetWorkerIndex() int                             { return 0 }
 func (h *fakeHost) ExpectInput()                                    {}
 func (h *fakeHost) AnnounceWork(int)                                {}
 func (h *fakeHost) Defer(callback func())                           { h.Post(callback) }

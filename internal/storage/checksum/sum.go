@@ -3,7 +3,7 @@
 // Updates accumulate in memory as sorted runs, which also answer lookups. Under
 // memory pressure the runs of one segment are merged into its pages, which two
 // files hold. A summary contains the runs, so it needs no merge.
-// docs/internals/format-checksums.md describes the formats and the crash consistency rules.
+// docs/internals/format.md describes the formats and the crash consistency rules.
 package checksum
 
 import (

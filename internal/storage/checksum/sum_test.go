@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/block/blocktest"
+	"twindisk/test/support/blocktest"
 )
 
 func TestVersionsOfSelfChecksummedBlockHaveDistinctSums(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // logEntry adds e to the log. Without done it is lazy.
 func (r *Replica) logEntry(e *entry, done func(error)) {
 	e.volumeID, e.peerPosition = r.volumeID, r.GetPeerPosition()
+	if e.kind == kindRecord && (len(e.sums) > 0 || !faultpoint.IsActive("bitmap-omits-zeroing")) {
+		r.MarkChanged(e.blocks)
+	}
 	r.encoded = e.appendTo(r.encoded[:0])
 	r.lastOffset = r.writer.Append(r.encoded, e.content, done)
 }
@@ -34,6 +37,9 @@ func (r *Replica) applyEntry(e *entry) {
 	record := Record{Position: e.position, Blocks: e.blocks, Sums: e.sums}
 	switch e.kind {
 	case kindRecord:
+		if !faultpoint.IsActive("bitmap-omits-replayed-record") {
+			r.MarkChanged(e.blocks)
+		}
 		r.open.insert(openRecord{Record: record, isAdopted: e.flags&flagAdopted != 0}, r.supersedeRecord)
 	case kindClose:
 		last := e.position + Position(e.blocks.Count) - 1
@@ -55,7 +61,9 @@ func (r *Replica) applyEntry(e *entry) {
 		r.state.OwnSeriesStart = 0
 	case kindAttachment:
 		r.state.Attachment = volumestate.Attachment{Value: *e.attachment, Position: uint64(e.position)}
-	case kindAdvance, kindPayload, kindRelease:
+	case kindForgetBitmaps:
+		r.clearBitmaps()
+	case kindAdvance, kindPayload, kindRelease, kindStored:
 	}
 }
 
@@ -96,8 +104,8 @@ func (r *Replica) storeResult(record Record, flags entryFlags) {
 		return
 	}
 	r.storeSums(record)
-	if newest := &r.state.NewestWrites; len(record.Sums) > 0 {
-		newest[record.Position%Position(len(newest))] = uint32(record.Blocks.First + 1)
+	if len(record.Sums) > 0 {
+		r.sampleWrite(record)
 	}
 	if flags&flagBad != 0 {
 		r.state.Bad.Add(record.Blocks)

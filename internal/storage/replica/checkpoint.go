@@ -10,6 +10,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/storage/wal"
@@ -36,9 +37,39 @@ func (r *Replica) checkpointLocked(t *task.Task, mayLag bool) (wal.Offset, error
 	// The state has no space of its own for payloads, so on a full disk they all stay in the log.
 	if errors.Is(err, unix.ENOSPC) && !faultpoint.IsActive("checkpoint-needs-space-for-payloads") {
 		r.state.ReplayOffset = previous
+		r.appendOldPayloads()
+		replayOffset, err = r.storeState(t, wal.MaxSize)
+	}
+	// Discards can make the bitmaps of a sparse volume outgrow their space. A full backup is better than a full log.
+	if errors.Is(err, unix.ENOSPC) && r.hasBitmaps {
+		r.clearBitmaps()
 		replayOffset, err = r.storeState(t, wal.MaxSize)
 	}
 	return replayOffset, r.store.countDiskError(r.metadataPrefix, err)
+}
+
+// appendOldPayloads logs the payloads again that keep the ring from being reused, so a later checkpoint frees it.
+// A replay takes each block's highest position, and any release of a payload follows its second entry.
+func (r *Replica) appendOldPayloads() {
+	payloads, durable := &r.Image.payloads, r.store.log.GetDurable().Offset
+	list := payloads.retain(nil, allBlocks)
+	defer payloads.dropReferences(list)
+	for _, old := range list {
+		isOld := old.offset+wal.Offset(r.store.getRingShare()) < durable && old.offset >= wal.Offset(r.state.ReplayOffset)
+		if !isOld || !r.store.isStarted.Load() || !r.writer.HasRoom() || faultpoint.IsActive("old-payload-holds-log") {
+			continue
+		}
+		var offset wal.Offset
+		old.referenceCount++
+		blocks := rangeset.Range{First: old.index, Count: 1}
+		r.logEntry(&entry{kind: kindPayload, position: old.position, blocks: blocks, content: old.content}, func(err error) {
+			if err == nil {
+				old.offset = offset
+			}
+			payloads.dropReference(old)
+		})
+		offset = r.lastOffset
+	}
 }
 
 // storeState leaves the payloads of the last maxLag bytes in the log.

@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
+	"twindisk/internal/storage/wal"
 )
 
 // This file says how far a replica can be trusted.
@@ -27,6 +28,33 @@ func (r *Replica) GetCondition() volumestate.Condition {
 
 // SetCondition durably changes the condition. If that needs a full comparison, the whole volume becomes dirty, and no write may be pending.
 func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) error {
+	err := r.storeCondition(t, condition)
+	if err != nil || !r.store.isStarted.Load() || condition == volumestate.Current && faultpoint.IsActive("stale-state-hides-readmission") {
+		return err
+	}
+	// No replay restores a condition, so the log must expose any earlier state. An outdated one would make the peer a source.
+	if err := r.MakeRoom(t); err != nil {
+		return err
+	}
+	r.logGeneration()
+	return r.syncLog(t)
+}
+
+func (r *Replica) logGeneration() {
+	r.logEntry(&entry{kind: kindStored, position: Position(r.state.GetGeneration())}, nil)
+}
+
+// repeatGeneration is a part of Store.Start, since a crash may have interrupted SetCondition before its entry.
+// If the log starts at the state's LogOffset, it already exposes each outdated state: see lockCheckpoint.
+func (r *Replica) repeatGeneration(*task.Task) error {
+	mayReplayEarlierState := r.store.log.GetStart() < wal.Offset(r.state.LogOffset)
+	if r.state.Condition == volumestate.Current && mayReplayEarlierState && !faultpoint.IsActive("start-omits-generation") {
+		r.logGeneration()
+	}
+	return nil
+}
+
+func (r *Replica) storeCondition(t *task.Task, condition volumestate.Condition) error {
 	// A replay of earlier entries must not shrink the new dirty set. The sync may wait for a checkpoint, so it precedes the lock.
 	if r.lastOffset != 0 {
 		if err := r.syncLog(t); err != nil {
@@ -37,11 +65,33 @@ func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) er
 		r.writeBack.lock.Lock(t)
 		defer r.writeBack.lock.Unlock()
 	}
-	r.checkpointLock.Lock(t)
+	if err := r.lockCheckpoint(t, condition); err != nil {
+		return err
+	}
 	defer r.checkpointLock.Unlock()
 	r.applyCondition(condition)
 	_, err := r.checkpointLocked(t, false)
 	return err
+}
+
+// lockCheckpoint takes checkpointLock, unless it fails. It gives a readmission a higher LogOffset than any outdated state has.
+func (r *Replica) lockCheckpoint(t *task.Task, condition volumestate.Condition) error {
+	for {
+		r.checkpointLock.Lock(t)
+		isReadmission := condition == volumestate.Current && isOutdated(r.state.Condition) && r.store.isStarted.Load()
+		hasAdvanced := r.store.log.GetDurable().Offset > wal.Offset(r.state.LogOffset)
+		if !isReadmission || hasAdvanced || faultpoint.IsActive("readmission-keeps-log-offset") {
+			return nil
+		}
+		r.checkpointLock.Unlock()
+		if err := r.Advance(t, r.position); err != nil {
+			return err
+		}
+	}
+}
+
+func isOutdated(condition volumestate.Condition) bool {
+	return condition == volumestate.Outdated || condition == volumestate.OutdatedAndReplaced
 }
 
 // rejectsPayloads reports that a replica in condition may have later writes than its log.
@@ -59,8 +109,9 @@ func combineConditions(previous, added volumestate.Condition) volumestate.Condit
 		return volumestate.NeverCopied
 	case isEither(volumestate.RolledBack):
 		return volumestate.RolledBack
-	case isEither(volumestate.Outdated) && isEither(volumestate.ImageReplaced) && !faultpoint.IsActive("replaced-image-hides-outdated"):
-		return volumestate.RolledBack // ImageReplaced would vouch for a table that lacks the missed writes.
+	case faultpoint.IsActive("replaced-image-hides-outdated"):
+	case isEither(volumestate.OutdatedAndReplaced), isEither(volumestate.Outdated) && isEither(volumestate.ImageReplaced):
+		return volumestate.OutdatedAndReplaced
 	}
 	return added
 }
@@ -71,9 +122,11 @@ func (r *Replica) applyCondition(condition volumestate.Condition) {
 	r.state.Condition, r.state.HasForeignContent = condition, r.state.HasForeignContent && condition == volumestate.NeverCopied
 	r.condition.Store(uint32(condition))
 	if NeedsFullComparison(condition) {
-		// The image need not be the one that those writes were changing, so no content may pass as torn.
-		r.open.removeBetween(1, math.MaxUint64, r.storeSums)
 		r.state.Dirty.Add(rangeset.Range{Count: r.state.GetBlockCount()})
+		r.clearBitmaps()
+	}
+	if NeedsFullComparison(condition) && condition != volumestate.ImageReplaced {
+		r.closeOpenRecords()
 	}
 	if rejectsPayloads(condition) {
 		r.RejectPayloads()
@@ -83,6 +136,19 @@ func (r *Replica) applyCondition(condition volumestate.Condition) {
 	if condition == volumestate.RolledBack && !faultpoint.IsActive("rollback-keeps-unknown-sums") {
 		r.rejectUnknownSums()
 	}
+}
+
+// closeOpenRecords is for an image that need not be the one that those writes were changing, so no content may pass as torn.
+func (r *Replica) closeOpenRecords() { r.open.removeBetween(1, math.MaxUint64, r.storeSums) }
+
+// CloseUnprovenRecords durably ends the open records of a replaced image, where no current peer decides them.
+func (r *Replica) CloseUnprovenRecords(t *task.Task) error {
+	if r.state.Condition != volumestate.ImageReplaced || r.open.blocks.IsEmpty() || faultpoint.IsActive("replaced-image-may-be-torn") {
+		return nil
+	}
+	r.closeOpenRecords()
+	_, err := r.Checkpoint(t)
+	return err
 }
 
 // rejectUnknownSums makes the segments bad in which a block has no checksum, since the lost entries may have had one.

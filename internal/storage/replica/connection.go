@@ -22,6 +22,7 @@ type Summary struct {
 	// HasForeignContent is that of the Layout with which a replica that is not current was created.
 	HasForeignContent bool                   `json:"has_foreign_content,omitzero"`
 	Attachment        volumestate.Attachment `json:"attachment,omitzero"`
+	Bitmaps           volumestate.Bitmaps    `json:"bitmaps,omitzero"`
 	// IsOffline means that the image could not be opened.
 	IsOffline bool `json:"is_offline,omitzero"`
 	// Open holds the open records, in the order of their positions.
@@ -52,7 +53,7 @@ func (r *Replica) GetSummary(t *task.Task) (Summary, error) {
 		}
 	}
 	summary := Summary{Condition: r.state.Condition, Position: r.position, SharedPosition: r.getSharedPosition(), PeerPosition: r.GetPeerPosition(), Dirty: *r.state.Dirty.Clone()}
-	summary.HasForeignContent = r.state.HasForeignContent
+	summary.HasForeignContent, summary.Bitmaps = r.state.HasForeignContent, r.state.Bitmaps
 	summary.Attachment, summary.IsOffline = r.state.Attachment, r.Image.offlineCause != nil
 	for _, found := range r.open.records {
 		summary.Open = append(summary.Open, found.Record)

@@ -11,8 +11,8 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/replica/replicatest"
 	"twindisk/internal/storage/volumestate"
+	"twindisk/test/support/replicatest"
 )
 
 // nullWorkload writes single blocks to the volumes of a node without system calls, one at a time.

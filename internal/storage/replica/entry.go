@@ -9,7 +9,7 @@ import (
 	"twindisk/internal/storage/checksum"
 )
 
-// entryKind is the first byte of an entry in the log. docs/format.md describes each.
+// entryKind is the first byte of an entry in the log. docs/internals/format.md describes each.
 type entryKind uint8
 
 const (
@@ -26,6 +26,9 @@ const (
 	kindAttachment
 	kindPayload
 	kindRelease
+	kindForgetBitmaps
+	// kindStored has a generation of the state in place of a position.
+	kindStored
 )
 
 type entryFlags uint8
@@ -44,7 +47,7 @@ const (
 var allowedFlags = map[entryKind]entryFlags{
 	kindRecord: flagAdopted, kindClose: flagDirty | flagMissed, kindSettlement: flagDirty | flagBad,
 	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindOwnSeries: 0, kindSharedSeries: 0,
-	kindAttachment: 0, kindPayload: 0, kindRelease: 0,
+	kindAttachment: 0, kindPayload: 0, kindRelease: 0, kindForgetBitmaps: 0, kindStored: 0,
 }
 
 const (

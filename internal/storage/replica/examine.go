@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/base/block"
@@ -52,7 +50,9 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	for offset := range copies {
 		found, index := &copies[offset], blocks.First+int64(offset)
 		found.Stored, found.IsBad, found.IsDirty = stored[offset], r.state.Bad.Contains(index), r.state.Dirty.Contains(index)
-		found.MayBeVolatile = syncErr != nil && r.state.Condition == volumestate.Outdated
+		if r.state.Condition == volumestate.Outdated {
+			found.MayBeVolatile, found.IsDirty = syncErr != nil, found.IsDirty || r.Image.offlineCause != nil
+		}
 		if found.IsBad && found.Stored == checksum.Unknown {
 			found.Stored = checksum.Lost // The table cannot store that value.
 		}
@@ -65,18 +65,6 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		}
 	}
 	return copies
-}
-
-// ListNewestWrites returns the first blocks of some of the latest writes, newest first.
-func (r *Replica) ListNewestWrites() (indexes []int64) {
-	newest := &r.state.NewestWrites
-	for age := range Position(len(newest)) {
-		index := int64(newest[(r.position-age)%Position(len(newest))]) - 1
-		if r.GetBlocks().Contains(index) && !slices.Contains(indexes, index) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
 }
 
 // hashBlocks reads blocks into buffer, and enters in copies what their content alone tells. It returns false if it declines.

@@ -32,14 +32,18 @@ type Image struct {
 	// offlineCause is why file is an offlineFile.
 	offlineCause error
 	latestError  atomic.Pointer[ImageError]
+	// failureRunLength counts the latest changes that have all failed, for another reason than a lack of space.
+	failureRunLength int
 	// needsSync means that a read may return content that is not durable, which an earlier process or a failed write has left.
 	needsSync bool
 	// syncLock orders the syncs, so that each sees the failures of the earlier ones in syncFailureCount.
-	syncLock         task.Mutex
-	syncFailureCount int
-	slowReads        slowReads
-	payloads         payloadSet
-	allocation       allocation
+	syncLock task.Mutex
+	// syncCount counts the started syncs, and syncErr is the result of the latest finished one.
+	syncCount, syncFailureCount int
+	syncErr                     error
+	slowReads                   slowReads
+	payloads                    payloadSet
+	allocation                  allocation
 }
 
 // Open opens the image, which may be offline. Only with create may it be missing.
@@ -110,8 +114,15 @@ func (i *Image) prepareWrite(op *store.Op, blocks rangeset.Range, data []byte) {
 	op.IsDurable = !faultpoint.IsActive("image-write-not-durable")
 }
 
-// noteFailedWrite returns err as an ImageError, unless it is nil.
-func (i *Image) noteFailedWrite(err error) error {
+// noteChange follows a durable change, and returns its err as an ImageError, unless that is nil.
+func (i *Image) noteChange(err error) error {
+	if i.failureRunLength++; err == nil || store.IsNoSpace(err) {
+		i.failureRunLength = 0
+	}
+	return i.noteFailure(err)
+}
+
+func (i *Image) noteFailure(err error) error {
 	if err == nil {
 		return nil
 	}
@@ -141,19 +152,24 @@ func (i *Image) changeDurably(t *task.Task, change func() error) error {
 	if err == nil && i.syncFailureCount != failureCount {
 		err = errSyncFailedMeanwhile
 	}
-	return i.noteFailedWrite(err)
+	return i.noteChange(err)
 }
 
+// sync returns the result of a sync that has started after the call. Callers that wait together share one.
 func (i *Image) sync(t *task.Task) error {
+	earlierCount := i.syncCount
 	i.syncLock.Lock(t)
 	defer i.syncLock.Unlock()
+	if i.syncCount > earlierCount {
+		return i.syncErr
+	}
+	i.syncCount++
 	i.needsSync = false
-	err := i.Run(t, &store.Op{Kind: store.Sync})
-	if err != nil {
+	if i.syncErr = i.Run(t, &store.Op{Kind: store.Sync}); i.syncErr != nil {
 		i.needsSync = true
 		i.syncFailureCount++
 	}
-	return err
+	return i.syncErr
 }
 
 // SyncUnconfirmed makes the content durable that an earlier process or a failed write has left.
@@ -163,7 +179,7 @@ func (i *Image) SyncUnconfirmed(t *task.Task) error {
 	if !i.needsSync {
 		return nil
 	}
-	return i.noteFailedWrite(i.sync(t))
+	return i.noteFailure(i.sync(t))
 }
 
 // extend durably grows the image to blockCount blocks. With erase, the blocks from firstAdded read as zeros afterwards.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/checksum"
@@ -141,7 +142,7 @@ func (r *Replica) loadState(t *task.Task, layout Layout) (loss, err error) {
 
 // replayState continues from the loaded checkpoint.
 func (r *Replica) replayState(t *task.Task) (loss, err error) {
-	r.position = Position(r.state.Position)
+	r.position, r.hasBitmaps = Position(r.state.Position), r.state.Bitmaps != volumestate.Bitmaps{}
 	r.peerPosition.Store(r.state.PeerPosition)
 	r.condition.Store(uint32(r.state.Condition))
 	r.isPeerOutdated.Store(r.state.IsPeerOutdated)
@@ -169,9 +170,17 @@ func (r *Replica) replayLog(t *task.Task) error {
 	case replayOffset < s.log.GetStart() || found.isIncomplete:
 		return fmt.Errorf("the volume's checkpoint needs the log from offset %d, which is retired", replayOffset)
 	}
+	wasOutdated := isOutdated(r.state.Condition) && !faultpoint.IsActive("stale-state-hides-service-alone")
 	for index, logged := range found.entries {
-		if logged.offset >= wal.Offset(header.ReplayOffset) {
+		switch {
+		case logged.offset < wal.Offset(header.ReplayOffset):
+		case logged.kind == kindOwnSeries && wasOutdated && logged.offset >= wal.Offset(header.LogOffset):
+			// A crash has come between the checkpoint of its readmission and the entry of kindStored.
+			return errors.New("the volume's checkpoint is that of an outdated replica, which has since served alone")
+		case logged.kind != kindStored:
 			r.applyEntry(&logged.entry)
+		case uint64(logged.position) > r.state.GetGeneration() && !faultpoint.IsActive("stale-state-hides-condition"):
+			return fmt.Errorf("the volume's checkpoint is older than generation %d, which it had reached", logged.position)
 		}
 		if index%entriesPerTurn == entriesPerTurn-1 {
 			t.Yield()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/volumestate"
@@ -31,9 +32,21 @@ func IsImageError(err error) bool {
 // GetLatestError returns nil unless a write or a sync has failed. Any goroutine may call it.
 func (i *Image) GetLatestError() *ImageError { return i.latestError.Load() }
 
+// After maxFailureRunLength failures in a row, changes skip an outdated image for skipPeriod after each further one.
+const maxFailureRunLength, skipPeriod = 8, 250 * time.Millisecond
+
+// skipsImage reports that a change is to fail without an attempt, which may take far longer than one that succeeds.
+func (r *Replica) skipsImage() bool {
+	isFailing := r.Image.failureRunLength >= maxFailureRunLength && r.Now() < r.Image.GetLatestError().Time+skipPeriod
+	return isFailing && r.state.Condition == volumestate.Outdated
+}
+
 // MarkOutdated durably makes the replica Outdated, and adds missed to its dirty set.
 func (r *Replica) MarkOutdated(t *task.Task, missed *rangeset.Set) error {
 	r.state.Dirty.AddSet(missed)
+	if !faultpoint.IsActive("bitmap-omits-missed-record") {
+		r.MarkChangedSet(missed) // It adopts none of the peer's open records.
+	}
 	return r.SetCondition(t, volumestate.Outdated)
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	syscpu "golang.org/x/sys/cpu"
+
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/faultpoint"
@@ -50,6 +52,10 @@ type payloadState struct {
 	// payloadCount is the sum of the replicas' payloadSet.usedCount, and releaseOffset that of the latest release entry.
 	payloadCount  atomic.Int64
 	releaseOffset atomic.Uint64
+	// Each write changes writeGap, and reads the fields around it.
+	_        syscpu.CacheLinePad
+	writeGap writeGap
+	_        syscpu.CacheLinePad
 }
 
 // GetPayloadBytes returns the size of the unreleased payloads. It is 0 only if a replay would find none.
@@ -62,15 +68,17 @@ func (s *Store) GetPayloadBytes() int64 {
 	return count * block.Size
 }
 
-// takesPayloadPath reports that w is to be logged. A write over a payload is logged whatever its size, since it would
-// otherwise wait for that payload's write-back. No write to a hole is, since its write-back could lack space.
+// takesPayloadPath reports that w is to be logged once its blocks are allocated. A write over a payload is logged
+// whatever its size, since it would otherwise wait for that payload's write-back.
 func (r *Replica) takesPayloadPath(w *Write) bool {
 	s, count := r.store, w.Blocks.Count
-	isEligible := w.MayLog && len(w.Sums) > 0 && (len(w.Data) <= s.options.MaxPayloadSize || w.overlapsPayload)
+	isUseful := len(w.Data) <= s.options.MaxPayloadSize && r.writeBack.gain.exceedsCost(count, r.pending.Len()-1, s.writeGap.getMean())
+	if !w.MayLog || len(w.Sums) == 0 || !isUseful && !w.overlapsPayload {
+		return false
+	}
 	isHealthy := w.err == nil && r.writeBack.err == nil && r.state.Condition == volumestate.Current && r.writer.HasRoom()
 	hasShare := r.Image.payloads.usedCount+count <= s.getVolumeShare() && s.payloadCount.Load()+count <= s.getNodeShare()
-	return isEligible && isHealthy && (hasShare || faultpoint.IsActive("payloads-without-share")) &&
-		(r.Image.isKnownAllocated(w.Blocks) || faultpoint.IsActive("payload-for-hole"))
+	return isHealthy && (hasShare || faultpoint.IsActive("payloads-without-share"))
 }
 
 func (r *Replica) logPayload(w *Write) {

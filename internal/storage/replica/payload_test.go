@@ -71,6 +71,7 @@ func (n *testNode) requireContent(index int64, value byte) {
 
 func TestLoggedWriteNeedsOneDiskOperation(t *testing.T) {
 	n := newPayloadNode(t, 1)
+	n.world.RunFor(100 * time.Millisecond) // The first checkpoint and the close entry of the setup end.
 	var paths []string
 	n.host.Disk.OnApply = func(path string, _ *store.Op) { paths = append(paths, path) }
 	require.True(t, n.tryLogging(n.replicas[0], getBlock(3), 2))

@@ -85,6 +85,13 @@ func (s *payloadSet) markWritten(p *payload) {
 	}
 }
 
+func (s *payloadSet) markUnwritten(p *payload) {
+	if p.stage == stageWritten {
+		p.stage = stageLogged
+		s.writtenCount--
+	}
+}
+
 func (s *payloadSet) markRemoved(p *payload) {
 	if p.stage == stageWritten {
 		s.writtenCount--

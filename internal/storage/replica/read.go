@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"twindisk/internal/base/block"
@@ -24,11 +26,15 @@ const (
 // Read is one checked read of up to checksum.MaxLookupCount blocks. It is reusable after OnDone.
 type Read struct {
 	OnDone func(ReadResult)
+	// IsBackground has another thread read the image and compute the checksums, which takes longer and spares the loop.
+	IsBackground bool
 
-	replica      *Replica
-	disk         store.Op
-	lookup       checksum.Lookup
-	sums         [checksum.MaxLookupCount]checksum.Sum
+	replica *Replica
+	disk    store.Op
+	lookup  checksum.Lookup
+	sums    [checksum.MaxLookupCount]checksum.Sum
+	// contentSums holds the checksums of the content, if disk.Process has run.
+	contentSums  []checksum.Sum
 	payloads     []*payload
 	stallToken   uint32
 	startedAt    time.Duration
@@ -44,6 +50,9 @@ func (r *Replica) StartRead(d *Read, blocks rangeset.Range, buffer []byte) {
 	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
 	d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]
 	d.payloads = r.Image.payloads.retain(d.payloads[:0], blocks)
+	if d.disk.Process = nil; d.IsBackground && len(d.payloads) == 0 {
+		d.disk.Process = d.computeContentSums
+	}
 	if int64(len(d.payloads)) < blocks.Count {
 		r.Image.file.Submit(&d.disk)
 	} else {
@@ -84,16 +93,41 @@ func (d *Read) checkContent() ReadResult {
 	if d.disk.Err != nil {
 		return ReadFailed
 	}
-	// The decision about a bad block also repairs the peer's copy.
-	if d.replica.open.blocks.Overlaps(d.getBlocks()) || d.replica.state.Bad.Overlaps(d.getBlocks()) {
+	if d.replica.needsDecision(d.getBlocks()) {
 		return ReadMismatches
 	}
-	for index, stored := range d.lookup.Sums {
-		if stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) {
-			return ReadMismatches
-		}
+	if d.disk.Process == nil {
+		d.computeContentSums()
+	}
+	if !slices.Equal(d.lookup.Sums, d.contentSums) {
+		return ReadMismatches
 	}
 	return ReadMatches
+}
+
+func (d *Read) computeContentSums() {
+	d.contentSums = d.contentSums[:0]
+	for content := range slices.Chunk(d.disk.Data, block.Size) {
+		d.contentSums = append(d.contentSums, checksum.Compute(content))
+	}
+}
+
+// needsDecision reports that one of blocks has an open record, or is bad. The decision about a bad block also repairs the peer's copy.
+func (r *Replica) needsDecision(blocks rangeset.Range) bool {
+	return r.open.blocks.Overlaps(blocks) || r.state.Bad.Overlaps(blocks)
+}
+
+var errMismatch = errors.New("a block needs a decision, or does not match its checksum")
+
+// ReadChecked is StartRead for a task, with the timeouts of a scan. It fails unless the result would be ReadMatches.
+func (r *Replica) ReadChecked(t *task.Task, blocks rangeset.Range, buffer []byte) error {
+	if err := r.Image.ReadUnchecked(t, blocks.First, buffer); err != nil {
+		return err
+	}
+	if len(r.FindMismatches(t, blocks, buffer)) > 0 || r.needsDecision(blocks) {
+		return errMismatch
+	}
+	return nil
 }
 
 // FindMismatches returns the indexes of the blocks whose content in buffer does not match the table. No write may change blocks meanwhile.

@@ -11,6 +11,7 @@
 //	open_records.go  the records of interrupted writes, until settle.go executes a decision
 //	read.go          checked reads; examine.go and screen.go describe blocks for a comparison
 //	connection.go    what two replicas exchange, and the dirty set
+//	bitmaps.go       the extents that have changed since each backup
 //	condition.go     how far the replica can be trusted
 //	checkpoint.go    storing the state, so that the log can reuse space
 //
@@ -25,10 +26,8 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/fifo"
-	"twindisk/internal/base/prefetch"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
-	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/storage/wal"
 )
@@ -71,6 +70,8 @@ type Replica struct {
 	writer *wal.Writer
 	// position is the highest one that the replica has appended or reserved.
 	position Position
+	// hasBitmaps spares a write the cache misses of state.Bitmaps.
+	hasBitmaps bool
 	// peerPosition is the highest position that the peer is known to hold durably.
 	peerPosition atomic.Uint64
 	// peerSlot is nil unless the replica is open.
@@ -110,16 +111,3 @@ func (r *Replica) GetPosition() Position { return r.position }
 
 // GetLogEnd returns an offset that the log reaches only once the replica's entries so far are durable.
 func (r *Replica) GetLogEnd() wal.Offset { return max(r.lastOffset+1, r.store.summary.End.Offset) }
-
-// AddWorkingSet adds the memory that a write to the usable replica uses to s.
-func (r *Replica) AddWorkingSet(s *prefetch.Set) {
-	prefetch.Add(s, r)
-	prefetch.Add(s, r.writer)
-	prefetch.Add(s, &r.state.NewestWrites)
-	prefetch.Add(s, &r.state.Bad)
-	prefetch.Add(s, &r.state.Table)
-	prefetch.AddSliceStart(s, &r.encoded)
-	r.pending.AddWorkingSet(s)
-	r.state.Table.AddWorkingSet(s)
-	store.AddWorkingSet(s, r.Image.file)
-}

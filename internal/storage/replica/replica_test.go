@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -136,6 +137,8 @@ func TestTruncatedImageCountsAsReplaced(t *testing.T) {
 	n.host.Disk.TruncateFile(getTestPaths(0).Image, 10*block.Size)
 	n.reopen()
 	require.Equal(t, volumestate.ImageReplaced, n.replicas[0].GetCondition())
+	require.NotZero(t, n.getCopy(80).OpenPosition, "a current peer must be able to adopt the record")
+	n.runOnFirst(func(t *task.Task, r *Replica) error { return r.CloseUnprovenRecords(t) })
 	found := n.getCopy(80)
 	require.Zero(t, found.OpenPosition, "the zeros must not pass as the previous content")
 	require.Equal(t, getSum(1), found.Stored)
@@ -283,4 +286,47 @@ func TestFullLogDoesNotBlockCheckpoint(t *testing.T) {
 	})
 	n.restart(true)
 	require.Equal(t, getSum(1), n.getCopy(3).OpenSum)
+}
+
+// storeCondition omits the entry of kindStored, as a crash would.
+func TestOutdatedStateBeforeOwnSeriesIsRolledBack(t *testing.T) {
+	n := newTestNode(t, newTestWorld(1), block.NodeA, 1)
+	n.runOnFirst(func(t *task.Task, r *Replica) error {
+		r.StartOwnSeries()
+		return r.SetCondition(t, volumestate.Outdated)
+	})
+	n.restart(false)
+	require.Equal(t, volumestate.Outdated, n.getSummary().Condition, "the series has preceded the condition")
+
+	backup := n.host.Disk.TakeSnapshot()
+	n.runOnFirst(func(t *task.Task, r *Replica) error {
+		err := r.storeCondition(t, volumestate.Current)
+		r.StartOwnSeries()
+		return errors.Join(err, r.syncLog(t))
+	})
+	n.stopProcess(false)
+	for _, path := range getTestPaths(0).ListMetadata() {
+		n.host.Disk.RestoreFile(backup, path)
+	}
+	n.reopen()
+	require.Equal(t, volumestate.RolledBack, n.getSummary().Condition)
+}
+
+// The log is retired up to the outdated state, and storeCondition omits the entry of kindStored, as a crash would.
+func TestOutdatedStateBeforeInterruptedReadmissionIsRolledBack(t *testing.T) {
+	n := newTestNode(t, newTestWorld(1), block.NodeA, 1)
+	n.runOnFirst(func(t *task.Task, r *Replica) error {
+		return errors.Join(r.SetCondition(t, volumestate.Outdated), n.store.Checkpoint(t))
+	})
+	backup := n.host.Disk.TakeSnapshot()
+	n.runOnFirst(func(t *task.Task, r *Replica) error { return r.storeCondition(t, volumestate.Current) })
+	n.restart(true)
+	require.Equal(t, volumestate.Current, n.replicas[0].GetCondition())
+
+	n.stopProcess(true)
+	for _, path := range getTestPaths(0).ListMetadata() {
+		n.host.Disk.RestoreFile(backup, path)
+	}
+	n.reopen()
+	require.Equal(t, volumestate.RolledBack, n.replicas[0].GetCondition())
 }

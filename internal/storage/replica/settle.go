@@ -34,10 +34,15 @@ type Settlement struct {
 // Settle changes the image durably, and then durably ends every record of the blocks up to the position of s.
 // The caller has reserved that position with Reach. No write may change the blocks meanwhile.
 func (r *Replica) Settle(t *task.Task, s Settlement) error {
-	if err := r.changeImage(t, &s); err != nil {
-		return fmt.Errorf("write %d blocks at block %d: %w", s.Blocks.Count, s.Blocks.First, err)
+	err := r.changeImage(t, &s)
+	if err != nil {
+		err = fmt.Errorf("write %d blocks at block %d: %w", s.Blocks.Count, s.Blocks.First, err)
+	} else {
+		err = r.MakeRoom(t)
 	}
-	if err := r.MakeRoom(t); err != nil {
+	if err != nil { // The payloads stay in the log, and the image may no longer have them.
+		r.Image.payloads.forEach(s.Blocks, r.Image.payloads.markUnwritten)
+		r.queueWriteBack(s.Blocks)
 		return err
 	}
 	added := entry{kind: kindSettlement, position: s.Position, blocks: s.Blocks, sums: s.Sums}
@@ -55,6 +60,9 @@ func (r *Replica) Settle(t *task.Task, s Settlement) error {
 }
 
 func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
+	if s.Change != KeepContent && r.skipsImage() {
+		return r.Image.GetLatestError()
+	}
 	if err := r.writeBackBlocks(t, s.Blocks); err != nil { // The settlement ends their payloads.
 		return err
 	}
@@ -62,7 +70,7 @@ func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
 	case WriteContent:
 		var op store.Op
 		r.Image.prepareWrite(&op, s.Blocks, s.Data)
-		return r.Image.noteFailedWrite(r.Image.Run(t, &op))
+		return r.Image.noteChange(r.Image.Run(t, &op))
 	case ZeroContent:
 		return r.Image.zeroDurably(t, s.Blocks, r.Image.IsThick)
 	case KeepContent:

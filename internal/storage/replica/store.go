@@ -161,14 +161,15 @@ func (s *Store) GetLogLoss() error {
 // Start makes the log writable, unless it is already. It erases a log that GetLogLoss describes.
 // Every existing replica must be open, since the store retires the entries of all others.
 func (s *Store) Start(t *task.Task) error {
-	return s.runLocked(t, func(t *task.Task) error {
+	var replicas []*Replica
+	err := s.runLocked(t, func(t *task.Task) error {
 		if s.phase != storeOpened {
 			return nil
 		}
 		var err error
 		if s.GetLogLoss() == nil {
 			err = s.log.Start(t)
-		} else if err = s.log.Reset(t, s.options.LogSize, 0, nil); err == nil {
+		} else if err = s.log.Reset(t, s.options.LogSize); err == nil {
 			err = s.checkpointLocked(t, false) // No entry may follow a checkpoint that names the erased log.
 		}
 		if err != nil {
@@ -177,8 +178,16 @@ func (s *Store) Start(t *task.Task) error {
 		s.phase = storeStarted
 		s.isStarted.Store(true)
 		s.handlePressure()
-		return nil
+		replicas = slices.Clone(s.replicas)
+		for _, r := range replicas {
+			err = cmp.Or(err, t.Call(r.Scheduler, r.repeatGeneration))
+		}
+		return err
 	})
+	for _, r := range replicas { // On a full ring the sync waits for a checkpoint, which needs the lock.
+		err = cmp.Or(err, t.Call(r.Scheduler, r.syncLog))
+	}
+	return err
 }
 
 func (s *Store) runLocked(t *task.Task, body func(t *task.Task) error) error {
@@ -311,7 +320,7 @@ func (s *Store) checkpointLocked(t *task.Task, mayLag bool) error {
 		return err
 	})
 	if err == nil {
-		err = s.log.Checkpoint(t, start, nil)
+		err = s.log.Checkpoint(t, start)
 	}
 	if err != nil {
 		return fmt.Errorf("take a checkpoint: %w", err)

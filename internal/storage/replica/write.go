@@ -21,6 +21,8 @@ const (
 	MaxWriteBlockCount = block.MaxChunkSize / block.Size
 	// pollInterval separates the checks of a rare wait that no callback ends.
 	pollInterval = time.Millisecond
+	// maxRoomPollInterval keeps the checks of 1,000 waiting volumes from delaying the checkpoint that they wait for.
+	maxRoomPollInterval = 16 * time.Millisecond
 	// writeBackErrorDelay exceeds the table's retry delay, so that MakeRoom does not fail for an error from before its call.
 	writeBackErrorDelay = 500 * time.Millisecond
 )
@@ -38,6 +40,8 @@ type Write struct {
 	KeepAllocated bool
 	// MayLog permits the payload path. It is needed from Apply on.
 	MayLog bool
+	// Slack is the time for which a busy node may postpone the record. It is needed for Append.
+	Slack time.Duration
 	// OnDone receives nil once the write is durable. It may run inside Cancel.
 	OnDone func(error)
 
@@ -45,12 +49,24 @@ type Write struct {
 	// awaitedCount counts what must precede the image write: the record and Apply. A logged write awaits its payload.
 	awaitedCount int
 	// overlapsPayload means that an earlier payload of the blocks was unreleased when the record was appended.
-	overlapsPayload, isLogged bool
+	overlapsPayload           bool
+	path                      writePath
 	err                       error
 	stallToken                uint32
+	submittedAt               time.Duration
 	disk                      store.Op
 	onLogged, onPayloadLogged func(error)
 }
+
+// writePath is how a write becomes durable.
+type writePath uint8
+
+const (
+	pathImage writePath = iota
+	// pathAllocating lasts for a write to the image that is not durable. One of the other paths follows.
+	pathAllocating
+	pathLogged
+)
 
 // pendingRecord is the record of a Write.
 type pendingRecord struct {
@@ -80,7 +96,7 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 	defer func() { r.Image.Stall.End(token) }()
 	table.StartWriteBack()
 	hasProgress, deadline := table.ObserveProgress(), r.Now()+writeBackErrorDelay
-	for !r.HasRoom() {
+	for delay := pollInterval; !r.HasRoom(); delay = min(2*delay, maxRoomPollInterval) {
 		switch {
 		case r.store.GetFailure() != nil:
 			return r.store.GetFailure()
@@ -90,7 +106,7 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 		case !r.writer.HasRoom() && r.store.GetCheckpointError() != nil:
 			return r.store.GetCheckpointError()
 		}
-		t.Sleep(pollInterval)
+		t.Sleep(delay)
 		if hasProgress() {
 			r.Image.Stall.RecordProgress(token)
 		}
@@ -104,12 +120,14 @@ func (r *Replica) Append(w *Write) {
 		w.onLogged, w.onPayloadLogged, w.disk.OnDone = w.finishStep, w.handlePayloadLogged, w.handleDiskDone
 	}
 	w.replica, w.awaitedCount, w.err, r.position = r, 2, nil, w.Position
-	w.overlapsPayload, w.isLogged = r.Image.payloads.overlaps(w.Blocks), false
+	w.overlapsPayload, w.path = r.Image.payloads.overlaps(w.Blocks), pathImage
 	done := w.onLogged
 	if faultpoint.IsActive("write-before-record-commit") {
 		w.awaitedCount, done = 1, nil
 	}
+	r.writer.Slack = w.Slack
 	r.logEntry(&entry{kind: kindRecord, position: w.Position, blocks: w.Blocks, sums: w.Sums}, done)
+	r.writer.Slack = 0
 	added := pendingRecord{position: w.Position, blocks: w.Blocks, sumCount: uint8(len(w.Sums))}
 	copy(added.sums[:], w.Sums)
 	r.pending.Push(added)
@@ -117,16 +135,30 @@ func (r *Replica) Append(w *Write) {
 
 // Apply logs the data of w, or writes it to the image as soon as its record is durable.
 func (w *Write) Apply() {
-	w.isLogged = w.replica.takesPayloadPath(w)
-	if w.isLogged {
-		w.replica.logPayload(w)
-	} else {
-		w.finishStep(nil)
-	}
+	w.replica.store.writeGap.recordWrite(w.replica.Now())
+	w.choosePath()
 }
 
-// IsLogged reports that Apply has taken the payload path, so a flush need not wait for the close entry.
-func (w *Write) IsLogged() bool { return w.isLogged }
+// choosePath logs no write to a hole, whose write-back could lack space. Such a write may first go to the image without
+// a sync, and then be logged. The file system then commits its journal once for each write-back, and not for each write.
+func (w *Write) choosePath() {
+	r := w.replica
+	isUseful := r.takesPayloadPath(w)
+	switch {
+	case isUseful && (r.Image.isKnownAllocated(w.Blocks) || faultpoint.IsActive("payload-for-hole")):
+		w.path = pathLogged
+		r.logPayload(w)
+		return
+	case isUseful && w.path == pathImage && r.writeBack.gain.coversHoles(r.store.writeGap.getMean()):
+		w.path = pathAllocating
+	default:
+		w.path, r.writeBack.gain.isFlushDue = pathImage, true
+	}
+	w.finishStep(nil)
+}
+
+// IsLogged reports that the write has taken the payload path, so a flush need not wait for the close entry.
+func (w *Write) IsLogged() bool { return w.path == pathLogged }
 
 // Cancel replaces Apply for a write whose data has not arrived.
 func (w *Write) Cancel() { w.finishStep(ErrCancelled) }
@@ -136,8 +168,10 @@ func (w *Write) finishStep(err error) {
 	w.awaitedCount--
 	switch image := &w.replica.Image; {
 	case w.awaitedCount > 0:
-	case w.err != nil || w.isLogged:
+	case w.err != nil || w.IsLogged():
 		w.finish(w.err)
+	case w.replica.skipsImage():
+		w.replica.Defer(func() { w.finish(image.GetLatestError()) })
 	case w.overlapsPayload && !faultpoint.IsActive("image-write-over-payload"):
 		w.overlapsPayload, w.awaitedCount = false, 1
 		w.replica.Go(func(t *task.Task) { w.finishStep(w.replica.evictPayloads(t, w.Blocks)) })
@@ -145,7 +179,8 @@ func (w *Write) finishStep(err error) {
 		w.replica.Go(func(t *task.Task) { w.finish(image.zeroDurably(t, w.Blocks, w.KeepAllocated)) })
 	default:
 		image.prepareWrite(&w.disk, w.Blocks, w.Data)
-		w.stallToken = image.Stall.Begin()
+		w.disk.IsDurable = w.disk.IsDurable && w.path != pathAllocating
+		w.stallToken, w.submittedAt = image.Stall.Begin(), w.replica.Now()
 		image.file.Submit(&w.disk)
 	}
 }
@@ -153,12 +188,19 @@ func (w *Write) finishStep(err error) {
 func (w *Write) handleDiskDone() {
 	image := &w.replica.Image
 	image.Stall.End(w.stallToken)
-	if w.disk.Err == nil || faultpoint.IsActive("ignored-write-error") {
-		image.noteAllocated(w.Blocks)
-		w.finish(nil)
-	} else {
-		w.finish(image.noteFailedWrite(w.disk.Err))
+	if w.disk.Err != nil && !faultpoint.IsActive("ignored-write-error") {
+		w.finish(image.noteChange(w.disk.Err))
+		return
 	}
+	image.failureRunLength = 0
+	image.noteAllocated(w.Blocks)
+	if w.path == pathAllocating && !faultpoint.IsActive("allocating-write-ends-early") {
+		w.awaitedCount = 1
+		w.choosePath()
+		return
+	}
+	w.replica.writeBack.gain.recordImageLatency(w.submittedAt, w.replica.Now())
+	w.finish(nil)
 }
 
 func (w *Write) finish(err error) {
@@ -251,7 +293,10 @@ func (r *Replica) AbandonAll() {
 }
 
 // Sync calls done once the replica's entries so far are durable, never inside the call.
-func (r *Replica) Sync(done func(error)) { r.writer.Flush(done) }
+func (r *Replica) Sync(done func(error)) {
+	r.writeBack.gain.isFlushDue = false
+	r.writer.Flush(done)
+}
 
 // syncLog is Sync for a task.
-func (r *Replica) syncLog(t *task.Task) error { return t.AwaitError(r.Sync) }
+func (r *Replica) syncLog(t *task.Task) error { return t.AwaitError(r.writer.Flush) }

@@ -13,6 +13,7 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/storage/wal"
 )
 
@@ -42,7 +43,8 @@ type writeBack struct {
 	// isScheduled means that a timer will start a pass, and isRunning that one has started.
 	isScheduled, isRunning bool
 	// err is that of the latest attempt. While it is set, no write is logged.
-	err error
+	err  error
+	gain payloadGain
 
 	// lock is held during writes and their sync, so that no older payload of a block is in flight beside a newer one.
 	lock task.Mutex
@@ -52,6 +54,8 @@ type writeBack struct {
 	opCount, pendingCount int
 	onStepDone            func()
 	scratch               []*payload
+	// stepDuration is that of the latest step, and syncStart follows the last step.
+	stepDuration, syncStart time.Duration
 }
 
 func (r *Replica) queueWriteBack(blocks rangeset.Range) {
@@ -123,8 +127,20 @@ func (r *Replica) writeBackBlocks(t *task.Task, blocks rangeset.Range) error {
 	if !r.Image.payloads.overlaps(blocks) {
 		return nil
 	}
-	r.writeBack.lock.Lock(t)
-	defer r.writeBack.lock.Unlock()
+	w := &r.writeBack
+	// A pass holds the lock for all its writes. An outdated replica may miss a change, so that need not wait for a failing one.
+	awaitsRetry := func() bool {
+		isRetrying := IsImageError(w.err) && (w.isRunning || w.isScheduled)
+		return isRetrying && blocks != allBlocks && r.state.Condition == volumestate.Outdated
+	}
+	if awaitsRetry() {
+		return w.err
+	}
+	w.lock.Lock(t)
+	defer w.lock.Unlock()
+	if awaitsRetry() {
+		return w.err
+	}
 	list := r.Image.payloads.retain(nil, blocks)
 	defer r.Image.payloads.dropReferences(list)
 	return r.writePayloads(t, list)
@@ -154,7 +170,9 @@ func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 		}
 	}
 	sortPayloads(list)
-	if w.err = image.changeDurably(t, func() error { return r.writeRuns(t, list) }); w.err != nil {
+	if w.err = image.changeDurably(t, func() error { return r.writeRuns(t, list) }); w.err == nil {
+		w.gain.recordImageLatency(w.syncStart-w.stepDuration, r.Now())
+	} else {
 		w.err = fmt.Errorf("write %d logged blocks back: %w", len(list), w.err)
 		if !faultpoint.IsActive("failed-write-back-drops-payloads") {
 			return w.err
@@ -171,13 +189,15 @@ func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 func (r *Replica) writeRuns(t *task.Task, list []*payload) (err error) {
 	w, submitStep := &r.writeBack, r.submitStep
 	for w.unsubmitted = list; len(w.unsubmitted) > 0 && err == nil; t.Yield() {
-		token := r.Image.Stall.Begin()
+		token, start := r.Image.Stall.Begin(), r.Now()
 		t.Await(submitStep)
+		w.stepDuration = r.Now() - start
 		r.Image.Stall.End(token)
 		for index := range w.opCount {
 			err = cmp.Or(err, w.ops[index].Err)
 		}
 	}
+	w.syncStart = r.Now()
 	return err
 }
 

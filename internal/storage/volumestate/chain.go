@@ -50,8 +50,8 @@ type chain struct {
 	ownerID uint64
 	// capacity is the allocated size of an area.
 	capacity int64
-	// generation is the highest one that was read or assigned.
-	generation uint64
+	// generation is the highest one that was read or assigned, and storedGeneration that of the latest commit.
+	generation, storedGeneration uint64
 
 	// lastHash is that of the latest commit, which ends at end.
 	lastHash uint64
@@ -100,7 +100,7 @@ func (c *chain) writeCommit(t *task.Task, start location, seed uint64, buffer *c
 		remainingSize := start.offset + size - end.offset
 		blocks := buffer.stripe[:min(remainingSize, stripeSize-end.offset%stripeSize)]
 		encodeSectors(blocks, c.ownerID, end, id, buffer.content, (end.offset-start.offset)/block.SectorSize)
-		op := store.Op{Kind: store.Write, Offset: end.getFileOffset(), Data: blocks, PrecedesSync: int64(len(blocks)) == size}
+		op := store.Op{Kind: store.Write, Offset: end.getFileOffset(), Data: blocks, IsDurable: int64(len(blocks)) == size}
 		if err := c.files.run(t, op); err != nil {
 			return err
 		}
@@ -110,7 +110,7 @@ func (c *chain) writeCommit(t *task.Task, start location, seed uint64, buffer *c
 	if err := c.files.run(t, store.Op{Kind: store.Sync}); err != nil {
 		return err
 	}
-	c.lastHash, c.end = id.hash, end
+	c.lastHash, c.end, c.storedGeneration = id.hash, end, id.generation
 	return nil
 }
 

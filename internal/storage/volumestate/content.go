@@ -13,7 +13,7 @@ import (
 // This file encodes the content of a commit: sections with the header, the records and each set, and then the table's part.
 
 // setCount counts State.Dirty, State.Bad and State.Changed.
-const setCount = 2 + MaxBackupCount
+const setCount = 2 + MaxBitmapCount
 
 // storedHeader is the first section of a commit.
 type storedHeader struct {
@@ -26,7 +26,7 @@ type storedHeader struct {
 func (s *State) getSets() [setCount]*Set {
 	sets := [setCount]*Set{&s.Dirty, &s.Bad}
 	for index := range s.Changed {
-		sets[setCount-MaxBackupCount+index] = &s.Changed[index]
+		sets[setCount-MaxBitmapCount+index] = &s.Changed[index]
 	}
 	return sets
 }
@@ -95,7 +95,7 @@ func (s *State) applyCommit(content []byte, isBase bool) (tablePart []byte, err 
 	if err := json.Unmarshal(sections[0], &s.stored); err != nil {
 		return nil, err
 	}
-	if h := s.stored; h.BlockCount < 0 || h.BlockCount > maxBlockCount || h.Condition > ImageReplaced {
+	if h := s.stored; h.BlockCount < 0 || h.BlockCount > maxBlockCount || h.Condition > OutdatedAndReplaced {
 		return nil, fmt.Errorf("block_count %d or condition %d is out of range", h.BlockCount, h.Condition)
 	}
 	for index, set := range s.getSets() {

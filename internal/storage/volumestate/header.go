@@ -21,9 +21,13 @@ const (
 	RolledBack
 	// ImageReplaced is a replica whose image is not the one that its state describes.
 	ImageReplaced
+	// OutdatedAndReplaced is both. Its table lacks the missed writes, so unlike with ImageReplaced it proves nothing.
+	OutdatedAndReplaced
 )
 
-var conditionNames = [...]string{"current", "outdated", "never-copied", "rolled-back", "image-replaced"}
+var conditionNames = [...]string{
+	"current", "outdated", "never-copied", "rolled-back", "image-replaced", "outdated-and-replaced",
+}
 
 func (c Condition) String() string {
 	if int(c) >= len(conditionNames) {
@@ -32,8 +36,20 @@ func (c Condition) String() string {
 	return conditionNames[c]
 }
 
-// MaxBackupCount is the number of backups since which a volume can track its changes.
-const MaxBackupCount = 4
+// MaxBitmapCount is the number of backups since which a volume can track its changes.
+const MaxBitmapCount = 4
+
+// Bitmap describes one set of State.Changed. The zero value is none.
+type Bitmap struct {
+	Name string `json:"name,omitzero"`
+	// CreationTime is in milliseconds since 1970.
+	CreationTime int64 `json:"creation_time,omitzero"`
+	// Size is that of the volume at CreationTime. Every later byte counts as changed.
+	Size int64 `json:"size,omitzero"`
+}
+
+// Bitmaps describes State.Changed.
+type Bitmaps [MaxBitmapCount]Bitmap
 
 // Stage tells a copy of a volume from the files of an unfinished creation.
 type Stage uint8
@@ -82,7 +98,7 @@ type Header struct {
 	// LogRun and LogOffset are a position that the node's log had durably reached.
 	LogRun    uint64 `json:"log_run"`
 	LogOffset uint64 `json:"log_offset"`
-	// NewestWrites holds a closed write's first block plus 1, at the index of its position modulo the length.
+	// NewestWrites holds the first block plus 1 of each of some closed writes.
 	NewestWrites [32]uint32 `json:"newest_writes"`
 	// HasForeignContent means that the image of a NeverCopied replica was not blank.
 	HasForeignContent bool `json:"has_foreign_content,omitzero"`
@@ -91,6 +107,5 @@ type Header struct {
 	Stage      Stage      `json:"stage,omitzero"`
 	CleanStop  CleanStop  `json:"clean_stop,omitzero"`
 	Attachment Attachment `json:"attachment,omitzero"`
-	// BackupIDs names the backup at which each set of State.Changed began, or holds 0.
-	BackupIDs [MaxBackupCount]uint64 `json:"backup_ids,omitzero"`
+	Bitmaps    Bitmaps    `json:"bitmaps,omitzero"`
 }

@@ -19,8 +19,6 @@ import (
 
 const (
 	maxBlockCount = 1 << 32
-	// ExtentSize is the unit of State.Changed, in bytes.
-	ExtentSize = 64 << 10
 	// maxHeaderSize bounds the header, with the sizes and headers of all sections.
 	maxHeaderSize = 4 << 10
 	// maxRecordsSize holds the records of about 700 small writes.
@@ -44,8 +42,8 @@ func countSegments(blockCount int64) int64 {
 
 // getMaxBaseSize returns the size of the largest base of a volume with blockCount blocks and shareCount shares.
 func getMaxBaseSize(blockCount, shareCount int64) int64 {
-	const bitsPerExtent = 2*ExtentSize/block.Size + MaxBackupCount // Dirty and Bad have a bit for each block.
-	bitmapSize := shareCount * checksum.SegmentBlockCount * block.Size / ExtentSize * bitsPerExtent / 8
+	const bitsPerExtent = 2*block.ExtentSize/block.Size + MaxBitmapCount // Dirty and Bad have a bit for each block.
+	bitmapSize := shareCount * checksum.SegmentBlockCount * block.Size / block.ExtentSize * bitsPerExtent / 8
 	const regularSegmentSize = 32 // One record of the summary, and one run in each of two sets.
 	regularSize := countSegments(blockCount) * regularSegmentSize
 	return maxHeaderSize + maxRecordsSize + regularSize + bitmapSize + checksum.GetMaxSummarySize(shareCount)

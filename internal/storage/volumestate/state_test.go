@@ -137,7 +137,7 @@ type history struct {
 }
 
 func (h *history) getSet(s *State, index int) *Set {
-	return []*Set{&s.Dirty, &s.Bad, &s.Changed[0], &s.Changed[MaxBackupCount-1]}[index]
+	return []*Set{&s.Dirty, &s.Bad, &s.Changed[0], &s.Changed[MaxBitmapCount-1]}[index]
 }
 
 func (h *history) addStep() {
@@ -403,7 +403,7 @@ func fillIrregularly(t *task.Task, s *State, blocks rangeset.Range) {
 		s.Dirty.Add(rangeset.Range{First: index, Count: 1})
 		s.Bad.Add(rangeset.Range{First: index, Count: 1})
 		for backup := range s.Changed {
-			s.Changed[backup].Add(rangeset.Range{First: index * block.Size / ExtentSize &^ 1, Count: 1})
+			s.Changed[backup].Add(rangeset.Range{First: index * block.Size / block.ExtentSize &^ 1, Count: 1})
 		}
 		if index%16 == 0 {
 			s.Table.Set(index, []checksum.Sum{checksum.Sum(index + 1)})
@@ -455,7 +455,7 @@ func TestScatteredSumsOfSparseVolumeTakeLittleSpaceAndSurviveFullDisk(t *testing
 		f.state.Dirty.Add(rangeset.Range{First: index, Count: 1})
 		f.state.Bad.Add(rangeset.Range{First: index, Count: 1})
 		for backup := range f.state.Changed {
-			f.state.Changed[backup].Add(rangeset.Range{First: index * block.Size / ExtentSize, Count: 1})
+			f.state.Changed[backup].Add(rangeset.Range{First: index * block.Size / block.ExtentSize, Count: 1})
 		}
 	}
 	require.False(t, f.state.Table.IsCongested())

@@ -43,7 +43,7 @@ func newRealFixture(t testing.TB, parent string) *realFixture {
 	f := &realFixture{TB: t, group: group, scheduler: task.NewScheduler(group.NewLoop())}
 	f.options = Options{Files: disk, Path: filepath.Join(directory, "log"), Random: rand.Uint64}
 	f.options.OnPressure = func() {
-		f.scheduler.Go(func(t *task.Task) { _ = f.log.Checkpoint(t, f.log.GetEnd(), nil) }) // Appends report errors.
+		f.scheduler.Go(func(t *task.Task) { _ = f.log.Checkpoint(t, f.log.GetEnd()) }) // Appends report errors.
 	}
 	t.Cleanup(func() {
 		f.runTask(f.log.Close)
@@ -74,7 +74,7 @@ func (f *realFixture) open(visit func(Entry)) (summary Summary) {
 
 func (f *realFixture) create(size int64, isMirrored bool) {
 	f.open(func(Entry) {})
-	f.runTask(func(t *task.Task) error { return f.log.Reset(t, size, 0, nil) })
+	f.runTask(func(t *task.Task) error { return f.log.Reset(t, size) })
 	f.runTask(func(t *task.Task) error { return f.log.SetMirrored(t, isMirrored) })
 }
 
@@ -121,7 +121,7 @@ func TestRealDisks(t *testing.T) {
 		copy(payload, bytes.Repeat([]byte("payload"), len(payload)))
 		f.appendInSeries(f.newWriters(8), entryCount, payload, false)
 		require.Positive(t, f.log.GetStart()/(2<<20), "the ring has not wrapped")
-		f.runTask(func(t *task.Task) error { return f.log.Checkpoint(t, f.log.GetEnd(), nil) })
+		f.runTask(func(t *task.Task) error { return f.log.Checkpoint(t, f.log.GetEnd()) })
 		f.appendInSeries(f.newWriters(8), 5, payload, false)
 		f.runTask(f.log.EraseRetired)
 		f.runTask(f.log.Close)

@@ -67,7 +67,7 @@ func newEmptyFixture(t testing.TB, seed uint64) *fixture {
 func newFixture(t testing.TB, seed uint64) *fixture {
 	f := newEmptyFixture(t, seed)
 	f.requireOpen(Missing)
-	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, testSize, 0, nil) })
+	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, testSize) })
 	return f
 }
 
@@ -226,7 +226,7 @@ func (f *fixture) appendBatches(count, blockCount int) (entries []*testEntry) {
 
 func (f *fixture) checkpointAll() {
 	f.Helper()
-	f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, f.log.GetEnd(), nil) })
+	f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, f.log.GetEnd()) })
 }
 
 func (f *fixture) setMirrored(isMirrored bool) {
@@ -255,4 +255,11 @@ func (f *fixture) damageBlock(path string, index int64) {
 	content := slices.Clone(f.disk.GetCurrentBlock(path, index))
 	content[batchHeaderSize+entryHeaderSize] ^= 1
 	f.disk.SetBlock(path, index, content)
+}
+
+// GetEnd returns a lower bound for the results of later calls of Append.
+func (l *Log) GetEnd() Offset {
+	l.queue.mutex.Lock()
+	defer l.queue.mutex.Unlock()
+	return l.queue.end
 }

@@ -115,7 +115,7 @@ func decodeEntries(entries []Entry, h batchHeader, content []byte) ([]Entry, boo
 	return entries, len(remaining) == 0 && payloadStart == len(content)
 }
 
-// header describes the log. Its block is an XXH3 seeded by the owner, headerFields, the runs and the state.
+// header describes the log. Its block is an XXH3 seeded by the owner, headerFields and the runs.
 type header struct {
 	// generation grows with each write of the header.
 	generation, secret uint64
@@ -125,14 +125,13 @@ type header struct {
 	// isStopped means that no batch has been submitted after durable.
 	isMirrored, isStopped bool
 	runs                  runList
-	state                 []byte
 }
 
 type headerFields struct {
 	Magic                                    [8]byte
 	Generation, Secret, Size, Start, Durable uint64
 	IsMirrored, IsStopped                    bool
-	RunCount, StateSize                      uint16
+	RunCount                                 uint32
 }
 
 func (h *header) encode(owner string) []byte {
@@ -140,12 +139,11 @@ func (h *header) encode(owner string) []byte {
 	encoded, _ := binary.Append(content[:8], littleEndian, headerFields{ // Only a variable-size type gives an error.
 		Magic: [8]byte([]byte(headerMagic)), Generation: h.generation, Secret: h.secret, Size: uint64(h.size),
 		Start: uint64(h.start), Durable: uint64(h.durable), IsMirrored: h.isMirrored, IsStopped: h.isStopped,
-		RunCount: uint16(len(h.runs)), StateSize: uint16(len(h.state)),
+		RunCount: uint32(len(h.runs)),
 	})
 	for _, r := range h.runs {
 		encoded = littleEndian.AppendUint64(littleEndian.AppendUint64(encoded, r.id), uint64(r.start))
 	}
-	copy(content[len(encoded):], h.state)
 	littleEndian.PutUint64(content, computeHeaderChecksum(content, owner))
 	return content
 }
@@ -163,7 +161,7 @@ func decodeHeader(content []byte, owner string) (header, bool) {
 		string(f.Magic[:]) != headerMagic || f.Generation == 0 ||
 		f.Size < MinSize || f.Size > MaxSize || (f.Size|f.Start|f.Durable)%block.Size != 0 ||
 		f.Start == 0 || f.Start > f.Durable || f.Durable > maxOffset ||
-		f.RunCount == 0 || f.RunCount > maxRunCount || f.StateSize > MaxStateSize {
+		f.RunCount == 0 || f.RunCount > maxRunCount {
 		return header{}, false
 	}
 	h := header{
@@ -176,6 +174,5 @@ func decodeHeader(content []byte, owner string) (header, bool) {
 		h.runs = append(h.runs, run{id: id, start: Offset(start)})
 		remaining = remaining[16:]
 	}
-	h.state = append([]byte(nil), remaining[:f.StateSize]...)
 	return h, true
 }

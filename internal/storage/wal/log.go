@@ -27,7 +27,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -40,8 +39,6 @@ const (
 	MirrorSuffix = ".mirror"
 	// MinSize and MaxSize bound the size of the ring.
 	MinSize, MaxSize = 256 << 10, 64 << 30
-	// MaxStateSize bounds the state that a checkpoint stores.
-	MaxStateSize = 1 << 10
 )
 
 var (
@@ -119,22 +116,16 @@ func (l *Log) Start(t *task.Task) error {
 	})
 }
 
-// Reset erases or creates both files, and makes the log writable. The new log has a ring of size bytes, holds state,
-// starts after the offset above, and contains no earlier position. It keeps the setting of SetMirrored. An
+// Reset erases or creates both files, and makes the log writable. The new log has a ring of size bytes, and
+// contains no earlier position. It keeps the setting of SetMirrored. An
 // interruption leaves the old log or a Missing one. Writers must be idle: appends fail until Reset returns.
-func (l *Log) Reset(t *task.Task, size int64, above Offset, state []byte) error {
+func (l *Log) Reset(t *task.Task, size int64) error {
 	if size < MinSize || size > MaxSize || size%block.Size != 0 {
 		return fmt.Errorf("the log size %d is not a multiple of %d from %d to %d", size, block.Size, MinSize, MaxSize)
 	}
-	if err := checkStateSize(state); err != nil {
-		return err
-	}
 	return l.restart(t, func() (header, error) {
-		start := (max(above, l.queue.getDurable())/block.Size + 1) * block.Size
-		next := header{
-			secret: l.options.Random(), size: size, start: start, durable: start,
-			isMirrored: l.isMirrorRequested, state: slices.Clone(state),
-		}
+		start := l.queue.getDurable() + block.Size
+		next := header{secret: l.options.Random(), size: size, start: start, durable: start, isMirrored: l.isMirrorRequested}
 		l.ring.size, l.condition, l.defects, l.erasedEnd = size, Missing, [fileCount]fileDefects{}, start
 		return next, l.ring.zeroFiles(t)
 	})
@@ -208,15 +199,12 @@ func (l *Log) Flush(t *task.Task) (Position, error) {
 	return l.GetDurable(), nil
 }
 
-// Checkpoint durably stores state, retires the durable batches before start, and frees their space. It needs no space
-// in the ring. start is 0, or a result of Append, GetEnd, GetDurable, Flush or Open.
-func (l *Log) Checkpoint(t *task.Task, start Offset, state []byte) error {
-	if err := checkStateSize(state); err != nil {
-		return err
-	}
+// Checkpoint durably retires the durable batches before start, and frees their space. It needs no space
+// in the ring. start is 0, or a result of Append, GetDurable, Flush or Open.
+func (l *Log) Checkpoint(t *task.Task, start Offset) error {
 	return l.runMaintenance(t, func() error {
 		next := l.header
-		next.start, next.state = max(next.start, min(start, l.queue.getDurable())), slices.Clone(state)
+		next.start = max(next.start, min(start, l.queue.getDurable()))
 		if faultpoint.IsActive("log-reuses-space-before-header") {
 			l.pipeline.setStart(next.start)
 		}
@@ -226,13 +214,6 @@ func (l *Log) Checkpoint(t *task.Task, start Offset, state []byte) error {
 		l.pipeline.setStart(next.start)
 		return nil
 	})
-}
-
-func checkStateSize(state []byte) error {
-	if len(state) > MaxStateSize {
-		return fmt.Errorf("the checkpoint's state has %d bytes, more than the limit of %d", len(state), MaxStateSize)
-	}
-	return nil
 }
 
 // Close writes the entries that fit into the ring, records a clean stop and closes the files.
@@ -313,13 +294,6 @@ func (l *Log) GetStart() Offset {
 	return l.queue.start
 }
 
-// GetEnd returns a lower bound for the results of later calls of Append.
-func (l *Log) GetEnd() Offset {
-	l.queue.mutex.Lock()
-	defer l.queue.mutex.Unlock()
-	return l.queue.end
-}
-
 // GetFreeBytes returns the space for further batches. It is negative while batches wait for a checkpoint.
 func (l *Log) GetFreeBytes() int64 {
 	l.queue.mutex.Lock()
@@ -329,6 +303,3 @@ func (l *Log) GetFreeBytes() int64 {
 
 // GetSize returns the size of the ring, or 0 for a Missing log.
 func (l *Log) GetSize() int64 { return l.queue.size.Load() }
-
-// GetMaxEntrySize returns the limit for the total length of an entry's data and payload.
-func (l *Log) GetMaxEntrySize() int { return getMaxEntrySize(l.GetSize()) }

@@ -35,23 +35,21 @@ func (f *fixture) hasPayload(e *testEntry) bool {
 }
 
 func TestResetErasesLog(t *testing.T) {
-	const above = 1<<40 + 1
 	f := newFixture(t, 1)
-	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, 2*testSize, 0, nil) })
+	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, 2*testSize) })
 	f.setMirrored(true)
 	entries := f.appendBatches(20, 4)
 	position := f.log.GetDurable()
-	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, testSize, above, []byte("state")) })
+	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, testSize) })
 	for _, e := range entries {
 		require.False(t, f.hasPayload(e))
 	}
 	require.False(t, f.log.Contains(position))
 	entries = f.appendBatches(2, 1)
-	require.Greater(t, entries[0].offset, Offset(above))
+	require.Greater(t, entries[0].offset, position.Offset)
 	f.losePower()
 	f.disk.RemoveFile(testPath)
 	f.requireRestart(entries...)
-	require.Equal(t, "state", string(f.summary.State))
 }
 
 func TestInterruptedResetKeepsGapVisible(t *testing.T) {
@@ -59,11 +57,11 @@ func TestInterruptedResetKeepsGapVisible(t *testing.T) {
 		entries := f.appendBatches(3, 0)
 		f.damageBlock(testPath, getBlockIndex(entries[1].offset))
 		f.requireOpen(Damaged)
-		return func(t *task.Task) error { return f.log.Reset(t, testSize, 0, []byte("new")) }
+		return func(t *task.Task) error { return f.log.Reset(t, testSize) }
 	}, func(f *fixture, isDone bool) {
 		require.NoError(t, f.open())
 		if isDone || f.summary.Condition == Intact {
-			require.Equal(t, "new", string(f.summary.State))
+			require.Empty(t, f.found)
 			f.requireRestart()
 		}
 	})
@@ -73,10 +71,10 @@ func TestInterruptedCheckpoint(t *testing.T) {
 	var entries []*testEntry
 	interruptAtEachEvent(t, func(f *fixture) func(*task.Task) error {
 		entries = f.appendBatches(3, 0)
-		return func(t *task.Task) error { return f.log.Checkpoint(t, entries[2].offset, []byte("new")) }
+		return func(t *task.Task) error { return f.log.Checkpoint(t, entries[2].offset) }
 	}, func(f *fixture, isDone bool) {
 		f.requireOpen(Intact)
-		if isDone || len(f.summary.State) > 0 {
+		if isDone || f.log.GetStart() == entries[2].offset {
 			entries = entries[2:]
 		}
 		f.requireEntries(entries, f.found)
@@ -86,11 +84,9 @@ func TestInterruptedCheckpoint(t *testing.T) {
 func TestInvalidArguments(t *testing.T) {
 	f := newFixture(t, 1)
 	for _, size := range []int64{0, MinSize - block.Size, MinSize + 1, MaxSize + block.Size} {
-		err := f.runTask(func(t *task.Task) error { return f.log.Reset(t, size, 0, nil) })
+		err := f.runTask(func(t *task.Task) error { return f.log.Reset(t, size) })
 		require.ErrorContains(t, err, "log size")
 	}
-	state := make([]byte, MaxStateSize+1)
-	require.ErrorContains(t, f.runTask(func(t *task.Task) error { return f.log.Checkpoint(t, 0, state) }), "limit")
 	f.requireRestart(f.appendBatches(1, 0)...)
 }
 
@@ -103,7 +99,7 @@ func TestLogNeedsNoFurtherSpace(t *testing.T) {
 		f.checkpointAll()
 	}
 	f.requireRestart()
-	require.ErrorIs(t, f.runTask(func(t *task.Task) error { return f.log.Reset(t, 2*testSize, 0, nil) }), unix.ENOSPC)
+	require.ErrorIs(t, f.runTask(func(t *task.Task) error { return f.log.Reset(t, 2*testSize) }), unix.ENOSPC)
 }
 
 func TestOnlyMirroredLogWritesTwoFiles(t *testing.T) {

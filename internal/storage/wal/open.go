@@ -35,8 +35,6 @@ type Summary struct {
 	// Start is the first unretired batch, and End follows the last valid one.
 	Start Offset
 	End   Position
-	// State is that of the latest checkpoint.
-	State []byte
 }
 
 // Entry is an unretired entry. Data and Payload are valid only during the call that receives it.
@@ -92,19 +90,19 @@ func (l *Log) load(t *task.Task, visit func(Entry)) (Summary, error) {
 		return Summary{Condition: Missing}, errors.Join(readErrors[:]...)
 	}
 	l.ring.size = l.header.size
-	s := newScanner(&l.ring, l.header, headers)
+	known := l.pipeline.volatile.get()
+	s := newScanner(&l.ring, l.header, headers, known)
 	end := s.scanBatches(t, visit)
 	l.defects = s.defects
 	summary := Summary{
 		Condition: Intact, Cause: s.damage, Start: l.header.start,
-		End: Position{Run: l.header.runs.getLastID(), Offset: end}, State: l.header.state,
+		End: Position{Run: l.header.runs.getLastID(), Offset: end},
 	}
-	known := l.pipeline.volatile.get()
 	if s.damage == nil && known != (Position{}) && !l.header.runs.contains(known, end) {
 		summary.Cause = fmt.Errorf("the log ends at %+v, and lacks the position %+v of this boot", summary.End, known)
 	}
 	if summary.Cause != nil {
-		summary.Condition = Damaged
+		summary.Condition, summary.Cause = Damaged, errors.Join(summary.Cause, errors.Join(readErrors[:]...))
 	}
 	return summary, nil
 }

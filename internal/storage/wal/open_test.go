@@ -96,11 +96,47 @@ func TestDamagedMiddleIsGap(t *testing.T) {
 	}
 }
 
+func TestRunDirectoryBoundsSearchForGap(t *testing.T) {
+	const size = 4 * windowSize
+	for name, test := range map[string]struct {
+		end            func(f *fixture)
+		isDamaged      bool
+		readsWholeRing bool
+	}{
+		"crash":            {(*fixture).crash, false, false},
+		"crash and damage": {(*fixture).crash, true, true},
+		"power loss":       {(*fixture).losePower, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newEmptyFixture(t, 1)
+			f.hasVolatile = true
+			f.requireOpen(Missing)
+			f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, size) })
+			entries := f.appendBatches(10, 1)
+			test.end(f)
+			expected := Intact
+			if test.isDamaged {
+				f.damageBlock(testPath, getBlockIndex(entries[2].offset))
+				expected, entries = Damaged, slices.Delete(entries, 2, 3)
+			}
+			readBytes := 0
+			f.disk.Observer = func(_ string, op *store.Op) {
+				if op.Kind == store.Read {
+					readBytes += len(op.Data)
+				}
+			}
+			f.requireOpen(expected)
+			f.requireEntries(entries, f.found)
+			require.Equal(t, test.readsWholeRing, readBytes >= size, "%d bytes were read", readBytes)
+		})
+	}
+}
+
 func TestDamagedLastBatchIsExposed(t *testing.T) {
 	for name, end := range map[string]func(f *fixture){
 		"by a clean stop": func(f *fixture) { f.requireSuccess(f.log.Close); f.losePower() },
 		"by a checkpoint": func(f *fixture) {
-			f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, 0, nil) })
+			f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, 0) })
 			f.losePower()
 		},
 		"by the run directory": (*fixture).crash,
@@ -254,7 +290,7 @@ func TestContainsExposesRollback(t *testing.T) {
 func TestContainsAfterManyRuns(t *testing.T) {
 	f := newFixture(t, 1)
 	beforeReset := f.log.GetDurable()
-	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, testSize, 0, nil) })
+	f.requireSuccess(func(t *task.Task) error { return f.log.Reset(t, testSize) })
 	var entries []*testEntry
 	var positions []Position
 	for index := range maxRunCount + 3 {

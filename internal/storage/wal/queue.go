@@ -6,8 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	syscpu "golang.org/x/sys/cpu"
+
 	"twindisk/internal/base/cpu"
-	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/fifo"
 )
@@ -26,13 +27,15 @@ const (
 type queue struct {
 	pipeline *pipeline
 
-	// These change under the mutex, and may be read without it.
-	durable     atomic.Uint64
+	// These change under the mutex, and may be read without it. Each write reads them, so they share no cache line with it.
 	size        atomic.Int64
 	isCongested atomic.Bool
 	// failure is the result of all entries that are not durable. While it is set, no batch is in flight,
 	// and no batch refers to a writer's payload.
 	failure atomic.Pointer[error]
+	_       syscpu.CacheLinePad
+	durable atomic.Uint64
+	_       syscpu.CacheLinePad
 
 	mutex cpu.SpinMutex
 	// refusal is nil while the log accepts entries.
@@ -46,12 +49,6 @@ type queue struct {
 	free []*batch
 	// isPipelineAsleep means that the pipeline takes no further batch unless it is woken.
 	isPipelineAsleep, isTimerPending bool
-	roomWaiters                      []roomWaiter
-}
-
-type roomWaiter struct {
-	executor eventloop.Executor
-	callback func()
 }
 
 func (q *queue) getDurable() Offset { return Offset(q.durable.Load()) }
@@ -68,7 +65,7 @@ func (q *queue) getRefusal() error {
 func (q *queue) addEntry(w *Writer, data, payload []byte, payloadChecksum uint64, isAwaited bool) (Offset, error) {
 	size := len(data) + len(payload)
 	q.mutex.Lock()
-	defer q.wakePipelineAndUnlock()
+	defer q.wakePipelineAndUnlock(w.Slack)
 	if q.refusal != nil {
 		return q.end, q.refusal
 	}
@@ -97,7 +94,7 @@ func (q *queue) addEntry(w *Writer, data, payload []byte, payloadChecksum uint64
 // awaitLastBatch makes the batch with the latest entry of w notify w. It returns false if nothing is to be awaited.
 func (q *queue) awaitLastBatch(w *Writer) (isPending bool, err error) {
 	q.mutex.Lock()
-	defer q.wakePipelineAndUnlock()
+	defer q.wakePipelineAndUnlock(w.Slack)
 	if failure := q.failure.Load(); failure != nil {
 		return false, *failure
 	}
@@ -109,14 +106,14 @@ func (q *queue) awaitLastBatch(w *Writer) (isPending bool, err error) {
 }
 
 // wakePipelineAndUnlock schedules the pipeline for a batch that is due, or the timer for one that is not.
-func (q *queue) wakePipelineAndUnlock() {
+func (q *queue) wakePipelineAndUnlock(slack time.Duration) {
 	isOpenDue := q.open != nil && q.open.isDue
 	mustWake := q.isPipelineAsleep && (isOpenDue || q.sealed.Len() > 0)
 	mustStartTimer := q.open != nil && !isOpenDue && !q.isTimerPending
 	q.isPipelineAsleep, q.isTimerPending = q.isPipelineAsleep && !mustWake, q.isTimerPending || mustStartTimer
 	q.mutex.Unlock()
 	if mustWake {
-		q.pipeline.executor.PostDeferrable(batchDelay, q.pipeline.onWake)
+		q.pipeline.executor.PostDeferrable(batchDelay+slack, q.pipeline.onWake)
 	}
 	if mustStartTimer && !faultpoint.IsActive("log-lazy-entry-waits") {
 		q.pipeline.executor.After(lazyDelay, q.pipeline.onTimer)
@@ -239,23 +236,9 @@ func (q *queue) setStart(start Offset) {
 	q.updateCongestionLocked()
 }
 
-func (q *queue) waitForRoom(added roomWaiter) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.roomWaiters = append(q.roomWaiters, added)
-	q.updateCongestionLocked()
-}
-
 func (q *queue) updateCongestionLocked() {
 	isCongested := q.refusal == nil && q.failure.Load() == nil && q.getFreeBytes() < q.size.Load()/4
 	if isCongested != q.isCongested.Load() {
 		q.isCongested.Store(isCongested)
 	}
-	if isCongested {
-		return
-	}
-	for _, waiting := range q.roomWaiters {
-		waiting.executor.Post(waiting.callback)
-	}
-	q.roomWaiters = nil
 }

@@ -75,7 +75,7 @@ func (h *history) checkpoint(t *task.Task) error {
 	}
 	h.maxStart = max(h.maxStart, start)
 	minStart := min(start, h.log.GetDurable().Offset)
-	err := h.log.Checkpoint(t, start, nil)
+	err := h.log.Checkpoint(t, start)
 	if err == nil {
 		h.minStart = max(h.minStart, minStart)
 	}

@@ -19,6 +19,8 @@ import (
 //   - otherwise the end. Batches after it were in flight together with the missing one, and none was acknowledged.
 type scanner struct {
 	header header
+	// known is the durable position in the run directory, or the zero value.
+	known Position
 	// readers has an element for each file that gets all batches.
 	readers []*fileReader
 	entries []Entry
@@ -29,8 +31,8 @@ type scanner struct {
 }
 
 // newScanner takes the newest header, and that of each file.
-func newScanner(r *ring, newest header, headers [fileCount]header) *scanner {
-	s := &scanner{header: newest}
+func newScanner(r *ring, newest header, headers [fileCount]header, known Position) *scanner {
+	s := &scanner{header: newest, known: known}
 	for fileIndex, h := range headers {
 		if fileIndex == firstFile || newest.isMirrored {
 			hasHeader := h.generation > 0 && h.secret == newest.secret
@@ -132,10 +134,16 @@ func (s *scanner) checkEnd(t *task.Task, end Offset) error {
 
 // findBatchAfterGap returns the first valid batch after missing, if any batch declares missing durable.
 // It searches all the free space, because damage can have any length.
+//
+// The run directory gets each durable offset before any batch declares it. If that is not beyond missing, no batch
+// can be, so the search only finds the unreadable blocks that the next batches will meet.
 func (s *scanner) findBatchAfterGap(t *task.Task, missing Offset) (first Offset, isGap bool) {
 	limit := s.header.start + Offset(s.header.size)
 	if s.header.isStopped && missing == s.header.durable || faultpoint.IsActive("log-ends-at-gap") {
 		return 0, false
+	}
+	if s.damage == nil && s.known.Run == s.header.runs.getLastID() && 0 < s.known.Offset && s.known.Offset <= missing {
+		limit = min(limit, missing+windowSize)
 	}
 	for offset := missing + block.Size; offset < limit; offset += block.Size {
 		for _, r := range s.readers {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,6 +13,9 @@ import (
 
 // Writer appends entries from one executor. Only that executor may call its methods, and it runs the callbacks.
 type Writer struct {
+	// Slack is the further time for which a busy node may postpone a batch that this writer makes due.
+	Slack time.Duration
+
 	queue    *queue
 	executor eventloop.Executor
 	// waiters holds the callbacks of Append and Flush, in the order of the calls.
@@ -39,7 +43,7 @@ func (l *Log) NewWriter(executor eventloop.Executor) *Writer {
 }
 
 // Append adds an entry, and returns the offset of its batch. It copies data. payload is empty or whole aligned blocks,
-// and must stay unchanged until done. The total length must not exceed Log.GetMaxEntrySize.
+// and must stay unchanged until done. The total length must not exceed getMaxEntrySize.
 //
 // done runs once the entry and all earlier ones are durable. After a write error, Log.Retry still writes the entry.
 // An entry without done is lazy: it joins a later batch, or follows within 10 ms. It must have no payload.
@@ -91,6 +95,3 @@ func (w *Writer) finishWaiters() {
 // HasRoom reports whether a quarter of the ring is free, or appends fail at once. Without room, a writer should
 // append only the entries that let a checkpoint advance. They could otherwise wait for that checkpoint.
 func (w *Writer) HasRoom() bool { return !w.queue.isCongested.Load() }
-
-// WaitForRoom runs callback once HasRoom has been true. Other writers may have used that room by then.
-func (w *Writer) WaitForRoom(callback func()) { w.queue.waitForRoom(roomWaiter{w.executor, callback}) }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 )
@@ -101,25 +102,22 @@ func TestFullRingWaitsForCheckpoint(t *testing.T) {
 	require.False(t, f.writers[0].HasRoom())
 	require.Zero(t, f.log.GetFreeBytes())
 
-	hasRoom := false
-	f.runOnWriter(1, func(w *Writer) { w.WaitForRoom(func() { hasRoom = true }) })
 	waiting := f.startAppend(f.newEntry(40, 3))
 	f.world.RunFor(time.Second)
 	require.False(t, waiting.isDone)
 	checkpoint := func(index int) {
 		start := entries[index].offset
-		f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, start, []byte("state")) })
+		f.requireSuccess(func(t *task.Task) error { return f.log.Checkpoint(t, start) })
 		f.world.RunFor(time.Second)
 	}
 	checkpoint(1)
 	require.True(t, waiting.isDone)
-	require.False(t, hasRoom)
+	require.False(t, f.writers[1].HasRoom())
 	require.Equal(t, 2, f.pressureCount)
 	checkpoint(5)
-	require.True(t, hasRoom)
+	require.True(t, f.writers[1].HasRoom())
 	f.losePower()
 	f.requireRestart(append(entries[5:], waiting)...)
-	require.Equal(t, "state", string(f.summary.State))
 }
 
 func TestSpaceIsReusedAfterCheckpointIsDurable(t *testing.T) {
@@ -132,7 +130,7 @@ func TestSpaceIsReusedAfterCheckpointIsDurable(t *testing.T) {
 		}
 		return 0
 	}
-	f.startTask(func(t *task.Task) error { return f.log.Checkpoint(t, entries[8].offset, nil) })
+	f.startTask(func(t *task.Task) error { return f.log.Checkpoint(t, entries[8].offset) })
 	f.world.RunFor(time.Second)
 	backup := f.disk.TakeSnapshot() // A crash could apply the delayed header.
 	f.losePower()
@@ -214,7 +212,7 @@ func TestAppendNeedsWritableLog(t *testing.T) {
 	require.ErrorIs(t, f.startAppend(f.newEntry(0, 0)).err, ErrClosed)
 	f.requireOpen(Intact)
 	require.ErrorIs(t, f.startAppend(f.newEntry(0, 0)).err, ErrNotStarted)
-	require.ErrorIs(t, f.runTask(func(t *task.Task) error { return f.log.Checkpoint(t, 0, nil) }), ErrNotStarted)
+	require.ErrorIs(t, f.runTask(func(t *task.Task) error { return f.log.Checkpoint(t, 0) }), ErrNotStarted)
 	f.requireRestart(lazy)
 }
 
@@ -231,7 +229,7 @@ func TestCloseOfFullRing(t *testing.T) {
 
 func TestLargestEntries(t *testing.T) {
 	f := newFixture(t, 1)
-	size := f.log.GetMaxEntrySize()
+	size := getMaxEntrySize(f.log.GetSize())
 	entries := []*testEntry{f.newEntry(size-8, 0), f.newEntry(block.Size-8, size/block.Size-1), f.newEntry(0, 0)}
 	f.runOnWriter(0, func(w *Writer) {
 		for _, e := range entries {
@@ -241,4 +239,28 @@ func TestLargestEntries(t *testing.T) {
 	f.waitForEntries(entries...)
 	f.requireRestart(entries...)
 	require.Panics(t, func() { f.writers[0].Append(make([]byte, size+1), nil, nil) })
+}
+
+// delayRecorder keeps the latest argument of PostDeferrable.
+type delayRecorder struct {
+	eventloop.Executor
+	maxDelay time.Duration
+}
+
+func (r *delayRecorder) PostDeferrable(maxDelay time.Duration, callback func()) {
+	r.maxDelay = maxDelay
+	r.Executor.PostDeferrable(maxDelay, callback)
+}
+
+func TestSlackOfWriterExtendsBatchDelay(t *testing.T) {
+	f := newFixture(t, 1)
+	recorder := &delayRecorder{Executor: f.log.pipeline.executor}
+	f.log.pipeline.executor = recorder
+	for _, slack := range []time.Duration{time.Millisecond, 0} {
+		for _, w := range f.writers {
+			w.Slack = slack
+		}
+		f.appendBatches(1, 0)
+		require.Equal(t, batchDelay+slack, recorder.maxDelay)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/delay"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/rpc"
@@ -42,6 +43,8 @@ type Options struct {
 	VolumeSize int64
 	Plaintext  bool
 	VerifyRate int64
+	// HasControlAPI gives each new node a control_address.
+	HasControlAPI bool
 	// Configure, if set, edits each new node's settings before they are written.
 	Configure func(*config.Node)
 }
@@ -170,6 +173,10 @@ func createFiles(fleet provision.Fleet, options Options) error {
 			return err
 		}
 	}
+	controlPortOffset := 0
+	if options.HasControlAPI {
+		controlPortOffset = 1 // ChooseAddresses has checked that port.
+	}
 	for index := range options.Pairs {
 		if existing, err := config.LoadNode(NodeConfigPath(options.Directory, index, block.NodeB)); err == nil {
 			if options.Plaintext && !existing.Plaintext || options.VerifyRate != 0 && options.VerifyRate != int64(existing.VerifyRate) {
@@ -178,7 +185,8 @@ func createFiles(fleet provision.Fleet, options Options) error {
 			continue
 		}
 		err := fleet.CreatePair(provision.PairOptions{
-			Name: FormatPairName(index), Addresses: [2]string(addresses[2*index:]), DataDirectory: ".", RunDirectory: ".",
+			ControlPortOffset: controlPortOffset,
+			Name:              FormatPairName(index), Addresses: [2]string(addresses[2*index:]), DataDirectory: ".", RunDirectory: ".",
 			Configure: func(node *config.Node) {
 				node.Plaintext, node.VerifyRate = options.Plaintext, config.Size(options.VerifyRate)
 				if int64(options.Volumes)*options.VolumeSize < smallPairBytes {
@@ -203,7 +211,7 @@ func preparePair(ctx context.Context, fleet provision.Fleet, pair string, option
 		if err != nil {
 			return err
 		}
-		nodes[node] = rpc.NewClient(settings.ControlSocketPath())
+		nodes[node] = rpc.NewClient(settings.ControlSocketPath()).Service
 	}
 	status, err := waitForSync(ctx, nodes)
 	if err != nil {
@@ -223,7 +231,7 @@ func preparePair(ctx context.Context, fleet provision.Fleet, pair string, option
 		if isComplete[spec.Name] {
 			continue
 		}
-		if err := nodes[block.NodeA].CreateVolume(ctx, spec, func(admin.Progress) {}); err != nil {
+		if err := nodes[block.NodeA].CreateVolume(ctx, spec, nil); err != nil {
 			return fmt.Errorf("create volume %s: %w", spec.Name, err)
 		}
 	}
@@ -233,9 +241,7 @@ func preparePair(ctx context.Context, fleet provision.Fleet, pair string, option
 
 // promoteNodeA repeats the switchover, which a node refuses while the witness is still starting.
 func promoteNodeA(ctx context.Context, nodes [2]admin.Service) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	return waitUntil(ctx, func() error {
+	return delay.Poll(ctx, pollInterval, startTimeout, func(ctx context.Context) error {
 		status, err := waitForSync(ctx, nodes)
 		if err != nil || status.Role == admin.Primary {
 			return err
@@ -247,10 +253,8 @@ func promoteNodeA(ctx context.Context, nodes [2]admin.Service) error {
 // waitForSync returns node a's status once both nodes are in sync and reach the
 // witness, and the primary serves.
 func waitForSync(ctx context.Context, nodes [2]admin.Service) (admin.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
 	var statuses [2]admin.Status
-	err := waitUntil(ctx, func() (err error) {
+	err := delay.Poll(ctx, pollInterval, startTimeout, func(ctx context.Context) (err error) {
 		for _, node := range bothNodes {
 			if statuses[node], err = nodes[node].GetStatus(ctx); err != nil {
 				return err

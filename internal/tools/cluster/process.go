@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"twindisk/internal/base/delay"
+
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -87,46 +90,34 @@ func stopProcesses(ctx context.Context, subcommand string, configPaths []string)
 			configFiles = append(configFiles, info)
 		}
 	}
-	entries, err := os.ReadDir("/proc")
+	candidates, err := procfs.AllProcs()
 	if err != nil {
 		return err
 	}
-	var descriptors []int
-	defer func() {
-		for _, descriptor := range descriptors {
-			_ = unix.Close(descriptor)
-		}
-	}()
-	for _, entry := range entries {
-		pid, err := strconv.Atoi(entry.Name())
-		if err != nil || !usesConfig(pid, subcommand, configFiles) {
+	var processes []*os.Process
+	for _, candidate := range candidates {
+		if !usesConfig(candidate, subcommand, configFiles) {
 			continue
 		}
-		descriptor, err := unix.PidfdOpen(pid, 0)
-		if errors.Is(err, unix.ESRCH) {
-			continue
-		} else if err != nil {
-			return fmt.Errorf("open process %d: %w", pid, err)
-		}
-		// The ID may have been reused between the first check and the open.
-		if usesConfig(pid, subcommand, configFiles) {
-			descriptors = append(descriptors, descriptor)
-		} else {
-			_ = unix.Close(descriptor)
+		process, _ := os.FindProcess(candidate.PID) // It does not fail on Linux.
+		defer func() { _ = process.Release() }()
+		if usesConfig(candidate, subcommand, configFiles) { // The ID may have been reused before the open.
+			processes = append(processes, process)
 		}
 	}
-	for _, signal := range []unix.Signal{unix.SIGTERM, unix.SIGKILL} {
-		if err = errors.Join(sendSignal(descriptors, signal), sendSignal(descriptors, unix.SIGCONT)); err != nil {
-			return err
+	for _, signal := range []os.Signal{unix.SIGTERM, unix.SIGKILL} {
+		for _, process := range processes {
+			err := cmp.Or(process.Signal(signal), process.Signal(unix.SIGCONT))
+			if err != nil && !errors.Is(err, os.ErrProcessDone) {
+				return fmt.Errorf("signal process %d: %w", process.Pid, err)
+			}
 		}
-		waitCtx, cancel := context.WithTimeout(ctx, stopTimeout)
-		err = waitUntil(waitCtx, func() error {
-			if slices.ContainsFunc(descriptors, isRunning) {
+		err = delay.Poll(ctx, pollInterval, stopTimeout, func(context.Context) error {
+			if slices.ContainsFunc(processes, isRunning) {
 				return fmt.Errorf("a %s process is still running", subcommand)
 			}
 			return nil
 		})
-		cancel()
 		if err == nil || ctx.Err() != nil {
 			break
 		}
@@ -134,47 +125,26 @@ func stopProcesses(ctx context.Context, subcommand string, configPaths []string)
 	return err
 }
 
-func sendSignal(descriptors []int, signal unix.Signal) error {
-	for _, descriptor := range descriptors {
-		if err := unix.PidfdSendSignal(descriptor, signal, nil, 0); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("send %s: %w", unix.SignalName(signal), err)
-		}
-	}
-	return nil
-}
-
-func isRunning(descriptor int) bool {
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+// isRunning is false for a zombie, unlike signal 0. A process that had ended before os.FindProcess has no descriptor.
+func isRunning(process *os.Process) bool {
+	readyCount := 1
+	_ = process.WithHandle(func(descriptor uintptr) {
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+	})
 	return readyCount <= 0
 }
 
-func usesConfig(pid int, subcommand string, configFiles []os.FileInfo) bool {
-	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // Empty for a process that has ended.
-	arguments := strings.Split(string(commandLine), "\x00")
+func usesConfig(process procfs.Proc, subcommand string, configFiles []os.FileInfo) bool {
+	arguments, _ := process.CmdLine() // Empty for a process that has ended.
 	if len(arguments) < 3 || arguments[1] != subcommand {
 		return false
 	}
 	return slices.ContainsFunc(arguments[2:], func(argument string) bool {
 		path := strings.TrimPrefix(argument, "--config=")
 		if !filepath.IsAbs(path) {
-			path = fmt.Sprintf("/proc/%d/cwd/%s", pid, path)
+			path = fmt.Sprintf("/proc/%d/cwd/%s", process.PID, path)
 		}
 		info, err := os.Stat(path)
 		return err == nil && slices.ContainsFunc(configFiles, func(file os.FileInfo) bool { return os.SameFile(file, info) })
 	})
-}
-
-// waitUntil polls check until it returns nil. If ctx ends first, it returns the cause and check's last error.
-func waitUntil(ctx context.Context, check func() error) error {
-	for {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", err, context.Cause(ctx))
-		case <-time.After(pollInterval):
-		}
-	}
 }

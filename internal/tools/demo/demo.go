@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/delay"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/daemon/rpc"
@@ -32,10 +32,8 @@ const (
 	writeRatePerCPU = 2500
 	memoryDirectory = "/dev/shm"
 	requiredSpace   = 2 << 30
-	// takeoverAllowance extends the last load, so that the guests also run on the survivor.
-	takeoverAllowance = 4 * time.Second
-	waitTimeout       = 2 * time.Minute
-	pollInterval      = 50 * time.Millisecond
+	waitTimeout     = 2 * time.Minute
+	pollInterval    = 50 * time.Millisecond
 )
 
 // Options configures Run.
@@ -86,7 +84,7 @@ func Run(ctx context.Context, options Options) (_ Summary, err error) {
 		return Summary{}, err
 	}
 	defer func() {
-		if d.nodes[0] != nil { // A failed cluster.Up stops its own processes.
+		if d.configs[block.NodeA] != nil { // A failed cluster.Up stops its own processes.
 			err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx), d.directory))
 		}
 		err = errors.Join(err, os.RemoveAll(d.directory))
@@ -127,14 +125,18 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 		if d.configs[node], err = config.LoadNode(cluster.NodeConfigPath(d.directory, 0, node)); err != nil {
 			return errors.Join(err, cluster.Down(context.WithoutCancel(ctx), d.directory))
 		}
-		d.nodes[node] = rpc.NewClient(d.configs[node].ControlSocketPath())
+		d.nodes[node] = rpc.NewClient(d.configs[node].ControlSocketPath()).Service
 	}
 	d.printLine("The pair is in sync in %s, with node a as the primary.", d.directory)
 	return nil
 }
 
 func (d *demo) runLoad(ctx context.Context) (err error) {
-	if d.summary.Load, err = d.runGuests(ctx, d.Duration); err != nil {
+	waitForDuration := func(ctx context.Context) error {
+		delay.Sleep(ctx, d.Duration)
+		return nil
+	}
+	if d.summary.Load, err = d.runGuests(ctx, waitForDuration); err != nil {
 		return err
 	}
 	load := d.summary.Load
@@ -164,7 +166,10 @@ func (d *demo) requireMatch(ctx context.Context, primary block.NodeID) error {
 
 // verify returns the result of a verify run, and all stored reports.
 func (d *demo) verify(ctx context.Context, node block.NodeID, scope admin.Scope) (admin.ScanResult, []divergence.Report, error) {
-	result, err := d.nodes[node].RunVerify(ctx, scope, func(admin.Progress) {})
+	if err := d.waitUntilInSync(ctx, node); err != nil {
+		return admin.ScanResult{}, nil, err
+	}
+	result, err := d.nodes[node].RunVerify(ctx, scope, nil)
 	if err != nil {
 		return result, nil, err
 	}
@@ -172,14 +177,8 @@ func (d *demo) verify(ctx context.Context, node block.NodeID, scope admin.Scope)
 	return result, reports, err
 }
 
-func (d *demo) moveRole(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		d.summary.RoleChangeLoad, err = d.runGuests(ctx, d.Duration, "--any-initial-data", "--seed=2")
-		return err
-	})
-	group.Go(func() error { return d.switchOverAndBack(ctx) })
-	if err := group.Wait(); err != nil {
+func (d *demo) moveRole(ctx context.Context) (err error) {
+	if d.summary.RoleChangeLoad, err = d.runGuests(ctx, d.switchOverAndBack, "--seed=2", "--any-initial-data"); err != nil {
 		return err
 	}
 	d.printLine("No guest lost its connection, and every read was correct. The longest stall was %.0f ms.", d.summary.RoleChangeLoad.LongestStallMs)
@@ -187,16 +186,11 @@ func (d *demo) moveRole(ctx context.Context) error {
 }
 
 func (d *demo) failOver(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		d.summary.FailoverLoad, err = d.runGuests(ctx, d.Duration+takeoverAllowance, "--any-initial-data", "--seed=3", "--failover-dir", d.configs[block.NodeB].RunDirectory)
-		return err
-	})
-	group.Go(func() error { return d.killPrimary(ctx) })
-	if err := group.Wait(); err != nil {
+	load, err := d.runGuests(ctx, d.killPrimary, "--seed=3", "--any-initial-data", "--failover-dir", d.configs[block.NodeB].RunDirectory)
+	if err != nil {
 		return err
 	}
-	load := d.summary.FailoverLoad
+	d.summary.FailoverLoad = load
 	if load.Restarts == 0 || load.ReadBackBytes == 0 {
 		return fmt.Errorf("expected the guests to restart on node b and read back, got %d restarts and %d bytes", load.Restarts, load.ReadBackBytes)
 	}
@@ -218,25 +212,20 @@ func (d *demo) rejoin(ctx context.Context) error {
 	return d.requireMatch(ctx, block.NodeB)
 }
 
-func (d *demo) waitForStatus(ctx context.Context, node block.NodeID, goal string, isReached func(admin.Status) bool) (admin.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
-	defer cancel()
-	for {
-		status, err := d.nodes[node].GetStatus(ctx)
-		if err == nil && isReached(status) {
-			return status, nil
-		}
-		if waitErr := sleep(ctx, pollInterval); waitErr != nil {
-			return status, errors.Join(fmt.Errorf("wait for node %s to %s, with problems %q: %w", node, goal, status.Problems, waitErr), err)
-		}
-	}
+// waitUntilInSync precedes each step that needs both copies, since a busy machine may have excluded one.
+func (d *demo) waitUntilInSync(ctx context.Context, node block.NodeID) error {
+	_, err := d.waitForStatus(ctx, node, "be in sync", func(status admin.Status) bool { return status.WouldTakeOver })
+	return err
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+func (d *demo) waitForStatus(
+	ctx context.Context, node block.NodeID, goal string, isReached func(admin.Status) bool,
+) (status admin.Status, err error) {
+	err = delay.Poll(ctx, pollInterval, waitTimeout, func(ctx context.Context) (err error) {
+		if status, err = d.nodes[node].GetStatus(ctx); err == nil && isReached(status) {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("wait for node %s to %s, with problems %q", node, goal, status.Problems), err)
+	})
+	return status, err
 }

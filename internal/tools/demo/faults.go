@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -14,13 +13,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/delay"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/tools/cluster"
 )
 
 func (d *demo) damageAndRepair(ctx context.Context) error {
 	volume := cluster.FormatVolumeName(0)
-	isComplete := func(status admin.Status) bool { return status.PayloadBytes == 0 }
+	isComplete := func(status admin.Status) bool { return status.WouldTakeOver && status.PayloadBytes == 0 }
 	if _, err := d.waitForStatus(ctx, block.NodeB, "complete its images", isComplete); err != nil {
 		return err
 	}
@@ -68,22 +68,8 @@ func (d *demo) damageAndRepair(ctx context.Context) error {
 	return nil
 }
 
-// waitForLoad returns after a third of the measured time.
-func (d *demo) waitForLoad(ctx context.Context) error {
-	_, err := d.waitForStatus(ctx, block.NodeA, "have all guests attached", func(status admin.Status) bool {
-		return !slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return !volume.Attached })
-	})
-	if err != nil {
-		return err
-	}
-	return sleep(ctx, warmup+d.Duration/3)
-}
-
 // switchOverAndBack repeats a switchover that is refused, as while a busy machine has excluded a node.
 func (d *demo) switchOverAndBack(ctx context.Context) error {
-	if err := d.waitForLoad(ctx); err != nil {
-		return err
-	}
 	for _, node := range []block.NodeID{block.NodeB, block.NodeA} {
 		_, err := d.waitForStatus(ctx, node, "be the primary", func(status admin.Status) bool {
 			if status.Role == admin.Secondary && status.State == admin.InSync {
@@ -91,28 +77,27 @@ func (d *demo) switchOverAndBack(ctx context.Context) error {
 			}
 			return status.Serving && status.WouldTakeOver
 		})
-		if err == nil {
-			d.printLine("Node %s is the primary. The guests stay on node a.", node)
-			err = sleep(ctx, d.Duration/3)
-		}
 		if err != nil {
 			return err
 		}
+		d.printLine("Node %s is the primary. The guests stay on node a.", node)
+		delay.Sleep(ctx, d.Duration/3)
 	}
 	return nil
 }
 
 // killPrimary sends SIGKILL to node a during the load, and waits for node b to serve.
 func (d *demo) killPrimary(ctx context.Context) error {
-	if err := d.waitForLoad(ctx); err != nil {
-		return err
-	}
 	text, err := os.ReadFile(d.configs[block.NodeA].PIDPath())
 	if err != nil {
 		return err
 	}
 	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
 	if err != nil {
+		return err
+	}
+	delay.Sleep(ctx, d.Duration/3)
+	if err := d.waitUntilInSync(ctx, block.NodeA); err != nil {
 		return err
 	}
 	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
@@ -125,5 +110,6 @@ func (d *demo) killPrimary(ctx context.Context) error {
 	}
 	d.summary.TakeoverSeconds = time.Since(start).Seconds()
 	d.printLine("Node b serves after %.1f s.", d.summary.TakeoverSeconds)
+	delay.Sleep(ctx, d.Duration/3)
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	nodeconfig "twindisk/internal/daemon/config"
@@ -23,24 +22,6 @@ import (
 
 // ErrCheckFailed is the command's error after a run with a failed request or a wrong read.
 var ErrCheckFailed = errors.New("the run failed its checks")
-
-// byteSize is a flag value such as 4KiB or 100G. Units are binary, as for twindisk.
-type byteSize int64
-
-func (s *byteSize) Type() string { return "size" }
-
-func (s *byteSize) String() string {
-	if *s == 0 {
-		return "0"
-	}
-	return humanize.IBytes(uint64(*s))
-}
-
-func (s *byteSize) Set(text string) error {
-	value, err := nodeconfig.ParseSize(text)
-	*s = byteSize(value)
-	return err
-}
 
 // commandLine holds the flags.
 type commandLine struct {
@@ -78,10 +59,11 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&c.Workload.Profile, "profile", "peak", strings.Join(workload.Profiles, ", "))
 	flags.IntVar(&c.Workload.VolumeCount, "volumes", 40, "number of volumes")
 	flags.Float64Var(&c.Workload.WriteRate, "rate", 0, "open-loop writes per second over all volumes; reads and flushes scale with it (default 20000)")
-	flags.Var((*byteSize)(&c.Workload.BlockSize), "block-size", "request length, such as 128KiB (default: the profile's)")
+	flags.Var((*nodeconfig.Size)(&c.Workload.BlockSize), "block-size",
+		"request length, such as 128KiB (default: the profile's)")
 	flags.IntVar(&c.Workload.Depth, "depth", 0, "outstanding writes over all closed-loop guests (default: the profile's)")
 	c.Workload.TouchedBytes = 4 << 30
-	flags.Var((*byteSize)(&c.Workload.TouchedBytes), "touched", "distinct bytes over all volumes")
+	flags.Var((*nodeconfig.Size)(&c.Workload.TouchedBytes), "touched", "distinct bytes over all volumes")
 	flags.Uint64Var(&c.Workload.Seed, "seed", 1, "seed of arrivals, offsets and lengths")
 	flags.DurationVar(&c.Duration, "duration", 10*time.Second, "measured time")
 	flags.DurationVar(&c.Warmup, "warmup", 2*time.Second, "load before the measured time")

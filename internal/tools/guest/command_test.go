@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/tools/guest/content"
-	"twindisk/internal/tools/guest/qemutest"
 	"twindisk/internal/tools/guest/workload"
+	"twindisk/test/support/qemutest"
 )
 
 const (

@@ -89,6 +89,9 @@ func (op *operation) submit(now time.Duration) {
 		vm.model.BeginRead(&op.read, getRange(op.access))
 	}
 	if op.Op == client.OpWrite {
+		if vm.outstandingWriteCount++; vm.outstandingWriteCount == 1 {
+			vm.writesWaitingSince = now
+		}
 		var maxVersion uint8
 		op.mutationCount.Store(0)
 		if loop.mutator != nil && !op.isSweep && loop.lentCount < maxMutatedCount {
@@ -116,7 +119,7 @@ func (op *operation) complete(*client.Request) {
 	if op.Err != nil {
 		vm.noteFailure(op)
 	} else {
-		vm.noteProgress(now)
+		vm.noteProgress(now, op.Op == client.OpWrite)
 		op.recordSuccess(now)
 		op.recordIfSlow(now)
 		if op.Op == client.OpWrite && op.access.FlushAfter {
@@ -124,6 +127,9 @@ func (op *operation) complete(*client.Request) {
 			flush.scheduled, flush.isSweep, flush.UsesSideQueue = op.scheduled, op.isSweep, op.UsesSideQueue
 			flush.submit(now)
 		}
+	}
+	if op.Op == client.OpWrite {
+		vm.outstandingWriteCount--
 	}
 	if op.isLent {
 		op.isDone.Store(true)

@@ -39,8 +39,11 @@ type recovery struct {
 	// goes on while requests are outstanding, or isStalled is set by a failure.
 	waitingSince, longestStall time.Duration
 	isStalled                  bool
-	pendingErrorCount          int64
-	pendingError               error
+	// writesWaitingSince starts the same wait for the outstandingWriteCount writes, which no read ends.
+	writesWaitingSince    time.Duration
+	outstandingWriteCount int
+	pendingErrorCount     int64
+	pendingError          error
 }
 
 func (vm *virtualMachine) handleConnError(err error) {
@@ -73,6 +76,7 @@ func (vm *virtualMachine) superviseConnection(now time.Duration) {
 	if len(vm.reconnectResult) > 0 {
 		vm.reconnectErr, vm.reconnectResult = <-vm.reconnectResult, nil
 		if vm.reconnectErr == nil {
+			vm.updateLongestStall(now) // The arrivals have waited, even if none was outstanding.
 			vm.isDisconnected, vm.isStalled = false, vm.outstandingCount > 0
 			vm.loop.live[countReconnects].Add(1)
 		}
@@ -133,7 +137,7 @@ func (vm *virtualMachine) restartOnOtherNode(conn client.Conn) {
 	vm.loop.live[countInterrupted].Add(vm.pendingErrorCount)
 	vm.pendingErrorCount = 0
 	vm.loop.live[countRestarts].Add(1)
-	vm.noteProgress(readClock())
+	vm.noteProgress(readClock(), true)
 	vm.isSweeping, vm.sweepIndex = true, 0
 }
 

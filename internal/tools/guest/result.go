@@ -24,11 +24,11 @@ type Latency struct {
 type GuestResult struct {
 	Volume string `json:"volume"`
 	Writes int64  `json:"writes"`
-	// LongestStallMs is the longest wait in which no request succeeded.
+	// LongestStallMs is the longest wait in which no request, or no write, succeeded.
 	LongestStallMs float64 `json:"longest_stall_ms"`
 }
 
-// Result is the output of --json. docs/internals/guest.md describes its fields.
+// Result is the output of --json. cmd/twindisk-guest/README.md describes its fields.
 type Result struct {
 	Workload workload.Options `json:"workload"`
 	Protocol client.Protocol  `json:"protocol"`

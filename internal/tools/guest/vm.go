@@ -207,15 +207,21 @@ func (vm *virtualMachine) reportPendingErrors() {
 	}
 }
 
-func (vm *virtualMachine) noteProgress(now time.Duration) {
+func (vm *virtualMachine) noteProgress(now time.Duration, isWrite bool) {
 	vm.reportPendingErrors()
 	vm.updateLongestStall(now)
 	vm.waitingSince, vm.isStalled = now, false
+	if isWrite {
+		vm.writesWaitingSince = now
+	}
 }
 
 func (vm *virtualMachine) updateLongestStall(now time.Duration) {
 	if vm.phase == phaseLoad && now >= vm.loop.window.MeasureStart {
 		vm.longestStall = max(vm.longestStall, now-vm.waitingSince)
+		if vm.outstandingWriteCount > 0 {
+			vm.longestStall = max(vm.longestStall, now-vm.writesWaitingSince)
+		}
 	}
 }
 
@@ -227,6 +233,9 @@ func (vm *virtualMachine) fail(err error) {
 
 // finish disconnects, and returns the guest's result. The mutator must have stopped.
 func (vm *virtualMachine) finish() GuestResult {
+	if !vm.hasFailed && (vm.outstandingCount > 0 || vm.isStalled) {
+		vm.updateLongestStall(readClock())
+	}
 	vm.closeConnections()
 	vm.reportPendingErrors()
 	return GuestResult{Volume: vm.name, Writes: vm.measuredWriteCount, LongestStallMs: toMilliseconds(vm.longestStall)}

@@ -47,7 +47,7 @@ func (f *fixture) convertSource(t *testing.T, kind string) {
 
 func (f *fixture) requireRefusal(t *testing.T, expected string) {
 	t.Helper()
-	require.ErrorContains(t, Import(t.Context(), f.service, f.options), expected)
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), expected)
 	require.Empty(t, f.service.ListCalls())
 }
 
@@ -66,7 +66,7 @@ func TestContainerIsConvertedOnlyIfNamed(t *testing.T) {
 				f.requireRefusal(t, fmt.Sprintf("the header of --format %s", format))
 			}
 			f.options.Format = format
-			require.NoError(t, Import(t.Context(), f.service, f.options))
+			require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 			f.requireContent(t, disk)
 		})
 	}
@@ -96,7 +96,7 @@ func TestContainerBehindNBDIsRefusedUnlessAllowed(t *testing.T) {
 		f.serveSource(t)
 		f.requireRefusal(t, "has a vpc header")
 		f.options.AllowsAnyHeader = true
-		require.NoError(t, Import(t.Context(), f.service, f.options))
+		require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 		f.requireContent(t, disk)
 	}
 }

@@ -5,6 +5,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,8 +17,10 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/delay"
 	"twindisk/internal/base/imageformat"
 	"twindisk/internal/control/admin"
 )
@@ -32,6 +35,9 @@ type Options struct {
 	Source       string
 	Format       imageformat.Format
 	Provisioning admin.Provisioning
+	// Size, unless it is 0, replaces the image's size, which it must not be below.
+	Size   int64
+	Serial string
 	// NBDSocketPath is the primary's socket. Its directory also holds the import's lock file.
 	NBDSocketPath string
 	// These follow the creation of the volume, the copy, and the comparison with the source. The last two may be nil.
@@ -64,6 +70,9 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	if image.size == 0 {
 		return fmt.Errorf("%s is empty", options.Source)
 	}
+	if options.Size != 0 && options.Size < image.size {
+		return fmt.Errorf("%s has %d bytes, which exceeds the requested size of %d", options.Source, image.size, options.Size)
+	}
 	if container := image.unexpectedContainer; container != nil && !options.allowsHeader(container.Format) {
 		return container.Refuse(options.Source)
 	}
@@ -73,27 +82,29 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	if _, err := service.GetStatus(ctx); err != nil { // A node that is down may have no run directory for the lock.
 		return err
 	}
-	lock, err := lockVolume(options)
+	lock, err := LockVolume(options.NBDSocketPath, options.Name)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 
-	status, err := service.GetStatus(ctx)
+	status, err := waitForDetachedImport(ctx, service, options.Name)
 	if err != nil {
 		return err
 	}
 	if !status.Serving {
 		return fmt.Errorf("node %s does not serve the volumes: import on the primary", status.Node)
 	}
-	index, size := findVolume(status.Volumes, options.Name), (image.size+block.Size-1)/block.Size*block.Size
+	index, size := findVolume(status.Volumes, options.Name), cmp.Or(options.Size, (image.size+block.Size-1)/block.Size*block.Size)
 	switch {
 	case index >= 0 && status.Volumes[index].Attached:
 		return fmt.Errorf("volume %s exists and is in use", options.Name)
 	case index >= 0 && !IsUnfinished(status.Volumes, options.Name):
 		// qemu-img compare takes the end of the shorter image for zeros.
 		if readySize := status.Volumes[index].ReadySize; readySize != size {
-			err = fmt.Errorf("the volume has %d bytes, and the image needs %d", readySize, size)
+			err = fmt.Errorf("the volume has %d bytes, and the import needs %d", readySize, size)
+		} else if serial := status.Volumes[index].Serial; serial != cmp.Or(options.Serial, serial) {
+			err = fmt.Errorf("the volume has the serial number %s", serial)
 		} else {
 			err = compareImage(ctx, image, options.Name, options)
 		}
@@ -102,11 +113,24 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 		}
 		return nil
 	}
-	spec := admin.VolumeSpec{Name: options.Name, Size: size, Provisioning: options.Provisioning, IsImporting: true}
+	spec := admin.VolumeSpec{Name: options.Name, Size: size, Provisioning: options.Provisioning, Serial: options.Serial, IsImporting: true}
 	if err = copyImage(ctx, service, image, options, spec); err == nil || hasNoUnfinishedImport(ctx, service, options.Name) {
 		return err // The node may have refused the volume, so there is nothing to finish.
 	}
 	return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
+}
+
+// waitForDetachedImport returns the node's status once no unfinished import called name is attached, or after 5 s. One counts
+// as attached until an interrupted command's connection has closed, and a restarted node has its peer's first report.
+func waitForDetachedImport(ctx context.Context, service admin.Service, name string) (status admin.Status, err error) {
+	const pollInterval, timeout = 50 * time.Millisecond, 5 * time.Second
+	for deadline := time.Now().Add(timeout); ; {
+		status, err = service.GetStatus(ctx)
+		isAttached := err == nil && IsUnfinished(status.Volumes, name) && status.Volumes[findVolume(status.Volumes, name)].Attached
+		if !isAttached || time.Now().After(deadline) || !delay.Sleep(ctx, pollInterval) {
+			return status, err
+		}
+	}
 }
 
 // hasNoUnfinishedImport reports that the node serves, and has no unfinished import called name.
@@ -162,15 +186,15 @@ func compareImage(ctx context.Context, image *source, exportName string, options
 	return err
 }
 
-// lockVolume excludes other imports of the same name until the result is closed.
-func lockVolume(options Options) (*os.File, error) {
-	path := filepath.Join(filepath.Dir(options.NBDSocketPath), "import-"+url.PathEscape(options.Name)+".lock")
+// LockVolume excludes other imports and restores of the volume called name until the result is closed.
+func LockVolume(nbdSocketPath, name string) (*os.File, error) {
+	path := filepath.Join(filepath.Dir(nbdSocketPath), "import-"+url.PathEscape(name)+".lock")
 	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("another import into volume %s is running: %w", options.Name, err), file.Close())
+		return nil, errors.Join(fmt.Errorf("another import into volume %s is running: %w", name, err), file.Close())
 	}
 	return file, nil
 }

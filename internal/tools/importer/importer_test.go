@@ -13,8 +13,8 @@ import (
 
 	"twindisk/internal/base/imageformat"
 	"twindisk/internal/control/admin"
-	"twindisk/internal/daemon/rpc/rpctest"
-	"twindisk/internal/tools/guest/qemutest"
+	"twindisk/test/support/qemutest"
+	"twindisk/test/support/rpctest"
 )
 
 const volumeSize = 1 << 20
@@ -58,13 +58,13 @@ func TestImportIsRepeatableAndNeverOverwrites(t *testing.T) {
 		options := f.options
 		options.Format, options.Source = format, f.options.Source+".copy"
 		runQEMUImg(t, "convert", "-f", "raw", "-O", string(format), f.options.Source, options.Source)
-		require.NoError(t, Import(t.Context(), f.service, options))
-		require.NoError(t, Import(t.Context(), f.service, options))
+		require.NoError(t, Import(t.Context(), f.service.ListMethods(), options))
+		require.NoError(t, Import(t.Context(), f.service.ListMethods(), options))
 
 		require.NoError(t, os.WriteFile(f.options.Source, []byte("other"), 0o600))
-		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "does not match")
+		require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "does not match")
 		f.service.Status.Volumes[0].Attached = true
-		require.ErrorContains(t, Import(t.Context(), f.service, options), "in use")
+		require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), options), "in use")
 
 		f.requireContent(t, content)
 		require.Equal(t, []string{`CreateVolume vm00 1048576 sparse ["" ""]`, "FinishImport"}, f.service.ListCalls())
@@ -75,10 +75,10 @@ func TestFailedCopyStaysUnfinishedUntilRepeated(t *testing.T) {
 	f := newFixture(t)
 	broken := f.options
 	broken.NBDSocketPath += ".missing"
-	require.ErrorContains(t, Import(t.Context(), f.service, broken), "repeat the command")
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), broken), "repeat the command")
 	require.True(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
 
-	require.NoError(t, Import(t.Context(), f.service, f.options))
+	require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 	require.False(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
 	creation := `CreateVolume vm00 1048576 sparse ["" ""]`
 	require.Equal(t, []string{creation, creation, "FinishImport"}, f.service.ListCalls())
@@ -93,7 +93,7 @@ func TestTruncatedImageIsRefused(t *testing.T) {
 	info, err := os.Stat(options.Source)
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(options.Source, info.Size()-128<<10))
-	require.ErrorContains(t, Import(t.Context(), f.service, options), "truncated or damaged")
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), options), "truncated or damaged")
 	require.Empty(t, f.service.ListCalls())
 }
 
@@ -101,10 +101,10 @@ func TestConcurrentImportIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.service.Intercept = func(ctx context.Context, _ string, _ func(admin.Progress)) error {
 		f.service.Intercept = nil
-		require.ErrorContains(t, Import(ctx, f.service, f.options), "another import")
+		require.ErrorContains(t, Import(ctx, f.service.ListMethods(), f.options), "another import")
 		return errors.New("stop")
 	}
-	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "stop")
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "stop")
 }
 
 func TestImageCannotReadOtherFiles(t *testing.T) {
@@ -114,14 +114,15 @@ func TestImageCannotReadOtherFiles(t *testing.T) {
 		require.NoError(t, os.WriteFile(otherPath, content, 0o600))
 		runQEMUImg(t, "create", "-f", "qcow2", "-o", option+otherPath, f.options.Source, "1M")
 		f.options.Format = imageformat.QCOW2
-		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "backing file or an external data file")
+		require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options),
+			"backing file or an external data file")
 		require.Empty(t, f.service.ListCalls())
 
 		f.options.Format = imageformat.Raw // The header is then only data.
-		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "has a qcow2 header")
+		require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "has a qcow2 header")
 		require.Empty(t, f.service.ListCalls())
 		f.options.AllowsQCOW2Header = true
-		require.NoError(t, Import(t.Context(), f.service, f.options))
+		require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 		header, err := os.ReadFile(f.options.Source)
 		require.NoError(t, err)
 		f.requireContent(t, header)
@@ -145,7 +146,7 @@ func TestImportFromNBDReportsProgress(t *testing.T) {
 	var copied, compared admin.Progress
 	f.options.OnCopyProgress = func(progress admin.Progress) { copied = progress }
 	f.options.OnCompareProgress = func(progress admin.Progress) { compared = progress }
-	require.NoError(t, Import(t.Context(), f.service, f.options))
+	require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 	f.requireContent(t, content)
 	expected := admin.Progress{Done: int64(len(content)), Total: int64(len(content))}
 	require.Equal(t, expected, copied)
@@ -160,7 +161,7 @@ func TestNBDSourceThatChangesLeavesTheImportUnfinished(t *testing.T) {
 	script := "#!/bin/sh\nprintf changed 1<>'" + path + "'\nexec " + qemuIO + ` "$@"`
 	require.NoError(t, os.WriteFile(filepath.Join(toolDirectory, "qemu-io"), []byte(script), 0o700))
 	t.Setenv("PATH", toolDirectory+":"+os.Getenv("PATH"))
-	err := Import(t.Context(), f.service, f.options)
+	err := Import(t.Context(), f.service.ListMethods(), f.options)
 	require.ErrorContains(t, err, "has changed during the copy")
 	require.ErrorContains(t, err, "mismatch at offset 0")
 	require.True(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
@@ -198,10 +199,10 @@ func TestInvalidSourceIsRefused(t *testing.T) {
 		"open nbd+unix:///other": {Source: "nbd+unix:///other?socket=" + f.options.NBDSocketPath},
 		"not a regular file":     {Source: t.TempDir(), Format: imageformat.Raw},
 	} {
-		require.ErrorContains(t, Import(t.Context(), f.service, options), expected)
+		require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), options), expected)
 	}
 	writer, err := os.OpenFile(f.options.Source, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer writer.Close()
-	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "open for writing")
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "open for writing")
 }

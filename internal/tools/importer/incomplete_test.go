@@ -18,9 +18,9 @@ import (
 
 func TestExistingVolumeOfAnotherSizeDoesNotMatch(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, Import(t.Context(), f.service, f.options))
+	require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 	require.NoError(t, os.Truncate(f.options.Source, 2*volumeSize))
-	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "does not match")
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "does not match")
 }
 
 // The script stands for a writer on another host, or one that has waited until the kernel ended the lease. It then renews the lease.
@@ -34,7 +34,7 @@ func TestFileThatChangesDespiteItsLeaseLeavesTheImportUnfinished(t *testing.T) {
 		setLease(unix.F_UNLCK), f.options.Source, setLease(unix.F_RDLCK), lookPath(t, "qemu-io"))
 	require.NoError(t, os.WriteFile(filepath.Join(toolDirectory, "qemu-io"), []byte(script), 0o700))
 	t.Setenv("PATH", toolDirectory+":"+os.Getenv("PATH"))
-	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "has changed during the copy")
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "has changed during the copy")
 	require.True(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
 }
 
@@ -49,9 +49,9 @@ func TestCompressedClusterMayEndWithinASector(t *testing.T) {
 		require.NoError(t, err)
 		require.NotZero(t, len(whole)%qcow2SectorSize)
 		require.NoError(t, os.WriteFile(f.options.Source, whole[:len(whole)-8], 0o600))
-		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "truncated or damaged")
+		require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "truncated or damaged")
 		require.NoError(t, os.WriteFile(f.options.Source, whole, 0o600))
-		require.NoError(t, Import(t.Context(), f.service, f.options))
+		require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 		f.requireContent(t, bytes.Repeat([]byte{7}, 64<<10))
 	}
 }
@@ -82,11 +82,12 @@ func TestQCOW2ImageThatLacksPartOfItsLastClusterIsRefused(t *testing.T) {
 			require.NoError(t, err)
 			for _, missingCount := range missingCounts {
 				require.NoError(t, os.WriteFile(options.Source, whole[:int64(len(whole))-missingCount], 0o600))
-				require.ErrorContains(t, Import(t.Context(), f.service, options), "truncated or damaged", "%d bytes are missing", missingCount)
+				require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), options),
+					"truncated or damaged", "%d bytes are missing", missingCount)
 				require.Empty(t, f.service.ListCalls())
 			}
 			require.NoError(t, os.WriteFile(options.Source, whole, 0o600))
-			require.NoError(t, Import(t.Context(), f.service, options))
+			require.NoError(t, Import(t.Context(), f.service.ListMethods(), options))
 			f.requireContent(t, data)
 		})
 	}
@@ -97,7 +98,7 @@ func TestEmptyQCOW2ImageIsImported(t *testing.T) {
 	f := newFixture(t)
 	f.options.Format = imageformat.QCOW2
 	runQEMUImg(t, "create", "-f", "qcow2", f.options.Source, "1M")
-	require.NoError(t, Import(t.Context(), f.service, f.options))
+	require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
 	f.requireContent(t, nil)
 }
 
@@ -109,6 +110,6 @@ func TestFileThatIsTruncatedDuringTheCopyLeavesTheImportUnfinished(t *testing.T)
 		unix.F_SETLEASE, unix.F_UNLCK, f.options.Source, lookPath(t, "qemu-img"))
 	require.NoError(t, os.WriteFile(filepath.Join(toolDirectory, "qemu-img"), []byte(script), 0o700))
 	t.Setenv("PATH", toolDirectory+":"+os.Getenv("PATH"))
-	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "has changed during the copy")
+	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "has changed during the copy")
 	require.True(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
 }

@@ -26,9 +26,14 @@ import (
 const (
 	DefaultReplicationPort = 7420
 	DefaultWitnessPort     = 7421
+	// ControlPortOffset is the distance of a node's control port from its replication port.
+	ControlPortOffset = 3
 )
 
-// Fleet is the path of a fleet directory. It holds ca/, operator/, metrics/,
+// reservedNames are those of the fleet directory's own subdirectories.
+var reservedNames = []string{"ca", "operator", "metrics", "witness", "witness0", "witness1", "witness2"}
+
+// Fleet is the path of a fleet directory. It holds ca/, operator/, metrics/, clients.d/,
 // witness/ (or witness0/ to witness2/), and PAIR/a/ and PAIR/b/ for each pair.
 type Fleet string
 
@@ -75,9 +80,7 @@ func (f Fleet) CreateWitness(options WitnessOptions) error {
 	var endpoints []string
 	for index, address := range options.Addresses {
 		address = addDefaultPort(address, DefaultWitnessPort)
-		host, portText, _ := net.SplitHostPort(address)
-		port, _ := strconv.Atoi(portText) // ValidateMembers reports an invalid port.
-		members[index] = config.Member{Name: "witness", ClientAddress: address, PeerAddress: net.JoinHostPort(host, strconv.Itoa(port+1))}
+		members[index] = config.Member{Name: "witness", ClientAddress: address, PeerAddress: addToPort(address, 1)}
 		if len(members) > 1 {
 			members[index].Name += strconv.Itoa(index)
 		}
@@ -156,6 +159,8 @@ type PairOptions struct {
 	// Addresses holds HOST or HOST:PORT for each node.
 	Addresses                   [2]string
 	DataDirectory, RunDirectory string
+	// ControlPortOffset is added to the replication port for control_address. With 0, the nodes have none.
+	ControlPortOffset int
 	// Configure, if set, edits each node's settings before they are written.
 	Configure func(*config.Node)
 }
@@ -165,14 +170,10 @@ func (f Fleet) CreatePair(options PairOptions) error {
 	if err := pki.ValidatePairName(options.Name); err != nil {
 		return err
 	}
-	if slices.Contains([]string{"ca", "operator", "metrics", "witness", "witness0", "witness1", "witness2"}, options.Name) {
+	if slices.Contains(reservedNames, options.Name) {
 		return fmt.Errorf("pair name %q is reserved", options.Name)
 	}
-	operator, err := config.LoadFleet(f.OperatorConfigPath())
-	if err != nil {
-		return fmt.Errorf("run `twindisk init witness` first: %w", err)
-	}
-	authority, err := pki.LoadAuthority(f.join("ca"))
+	operator, authority, err := f.loadOperator()
 	if err != nil {
 		return err
 	}
@@ -185,6 +186,9 @@ func (f Fleet) CreatePair(options PairOptions) error {
 		settings.ListenAddress = addDefaultPort(options.Addresses[node], DefaultReplicationPort)
 		settings.PeerAddress = addDefaultPort(options.Addresses[node.Peer()], DefaultReplicationPort)
 		settings.Witness.Endpoints = operator.Witness.Endpoints
+		if options.ControlPortOffset != 0 {
+			settings.ControlAddress = socket.GetBindAddress(addToPort(settings.ListenAddress, options.ControlPortOffset))
+		}
 		if options.Configure != nil {
 			options.Configure(settings)
 		}
@@ -210,9 +214,21 @@ func (f Fleet) CreatePair(options PairOptions) error {
 	return nil
 }
 
-// listCredentials returns the files of the operator, Prometheus, each witness member and each node.
+func (f Fleet) loadOperator() (*config.Fleet, *pki.Authority, error) {
+	operator, err := config.LoadFleet(f.OperatorConfigPath())
+	if err != nil {
+		return nil, nil, fmt.Errorf("run `twindisk init witness` first: %w", err)
+	}
+	authority, err := pki.LoadAuthority(f.join("ca"))
+	return operator, authority, err
+}
+
+// listCredentials returns the files of the operator, Prometheus, each client, each witness member and each node.
 func (f Fleet) listCredentials() []pki.Files {
 	credentials := []pki.Files{pki.NewFiles(f.join("operator"), "operator"), pki.NewFiles(f.join("metrics"), "metrics")}
+	for _, directory := range f.listClientDirectories() {
+		credentials = append(credentials, f.GetClientFiles(filepath.Base(directory)))
+	}
 	for _, member := range f.ListMembers() {
 		credentials = append(credentials, pki.NewFiles(f.join(member), "witness"))
 	}
@@ -262,6 +278,13 @@ func (f Fleet) issueIfMissing(authority *pki.Authority, directory, name string, 
 		return err
 	}
 	return f.copyRevocations(directory)
+}
+
+// addToPort leaves it to the configuration's validation to report an invalid address.
+func addToPort(address string, offset int) string {
+	host, portText, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(portText)
+	return net.JoinHostPort(host, strconv.Itoa(port+offset))
 }
 
 func addDefaultPort(address string, port int) string {

@@ -16,29 +16,40 @@ import (
 var clientCommonNames = map[string]string{"operator": pki.OperatorCommonName, "metrics": pki.MetricsCommonName}
 
 // RekeyNode revokes the key of one node, and gives it a new key and certificate. It returns the
-// directories whose hosts need the list: the node's, its peer's and those of the witness members, in that order.
+// directories whose hosts need the list: the node's, its peer's, and those of the witness members and the control API's clients, in that order.
 func (f Fleet) RekeyNode(pair string, node block.NodeID) ([]string, error) {
 	if !slices.Contains(f.ListPairs(), pair) {
 		return nil, fmt.Errorf("the fleet directory %s has no pair %q", f, pair)
 	}
 	own := filepath.Join(pair, node.String())
-	directories := append([]string{own, filepath.Join(pair, node.Peer().String())}, f.ListMembers()...)
+	directories := slices.Concat([]string{own, filepath.Join(pair, node.Peer().String())}, f.ListMembers(), []string{"operator"}, f.listClientDirectories())
 	return f.replaceKey(pki.NewFiles(f.join(own), "node"), pki.NewNodeIdentity(pair, node), directories)
 }
 
-// Rekey is RekeyNode for "operator", "metrics" or a witness member, whose key every host must refuse.
+// Rekey is RekeyNode for "operator", "metrics", a named client or a witness member, whose key every host must refuse.
 // For a member, it also reissues the certificates of the others.
 func (f Fleet) Rekey(name string) ([]string, error) {
-	directories := append([]string{name, "operator"}, f.ListMembers()...)
-	directories = append(directories[:1], slices.DeleteFunc(directories[1:], func(other string) bool { return other == name })...)
+	own := filepath.Join(clientsDirectory, name)
+	if !slices.Contains(f.listClientDirectories(), own) {
+		own = name
+	}
+	directories := slices.Concat([]string{own, "operator"}, f.ListMembers(), f.listClientDirectories())
+	directories = append(directories[:1], slices.DeleteFunc(directories[1:], func(other string) bool { return other == own })...)
 	for _, pair := range f.ListPairs() {
 		directories = append(directories, filepath.Join(pair, "a"), filepath.Join(pair, "b"))
+	}
+	if own != name {
+		identity, err := pki.ReadIdentity(f.GetClientFiles(name))
+		if err != nil {
+			return nil, err
+		}
+		return f.replaceKey(f.GetClientFiles(name), identity, directories)
 	}
 	if commonName, isClient := clientCommonNames[name]; isClient {
 		return f.replaceKey(pki.NewFiles(f.join(name), name), pki.Identity{CommonName: commonName}, directories)
 	}
 	if !slices.Contains(f.ListMembers(), name) {
-		return nil, fmt.Errorf("the key to replace must be PAIR a|b, operator, metrics or one of %v, got %q", f.ListMembers(), name)
+		return nil, fmt.Errorf("the key to replace must be PAIR a|b, operator, metrics, a client or one of %v, got %q", f.ListMembers(), name)
 	}
 	files := pki.NewFiles(f.join(name), "witness")
 	generationNames, err := pki.ListGenerationNames(files)

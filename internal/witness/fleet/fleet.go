@@ -50,14 +50,17 @@ type Pair struct {
 	Problems       []string `json:"problems"`
 	// Warnings holds those of the nodes, which do not change Health.
 	Warnings []string `json:"warnings"`
+	Usage
 	// Nodes holds the last summaries of a and b, or nil.
 	Nodes [2]*witness.Summary `json:"nodes"`
 }
 
 // Report lists every pair, worst first.
 type Report struct {
-	Pairs          []Pair `json:"pairs"`
-	UnhealthyCount int    `json:"unhealthy_count"`
+	Pairs []Pair `json:"pairs"`
+	// PairCount and UnhealthyCount include the pairs that Select has removed.
+	PairCount      int `json:"pair_count"`
+	UnhealthyCount int `json:"unhealthy_count"`
 	// IsWitnessFull means that the witness refuses writes, so the summaries are old and no pair can fail over.
 	IsWitnessFull bool `json:"is_witness_full"`
 	// WitnessProblem names the members of the witness that do not answer.
@@ -66,7 +69,7 @@ type Report struct {
 
 // BuildReport judges entries at the time now.
 func BuildReport(entries []witness.PairEntry, now time.Time) Report {
-	report := Report{Pairs: make([]Pair, len(entries))}
+	report := Report{Pairs: make([]Pair, len(entries)), PairCount: len(entries)}
 	for index, entry := range entries {
 		report.Pairs[index] = assessPair(entry, now)
 		if report.Pairs[index].Health != Healthy {
@@ -107,6 +110,7 @@ func assessPair(entry witness.PairEntry, now time.Time) Pair {
 	if entry.Record.Term != 0 {
 		pair.Primary, pair.PrimaryAddress = &entry.Record.Primary, findHost(entry.Summaries, entry.Record.Primary)
 	}
+	pair.Usage = sumUsage(current)
 	if len(current) == 0 {
 		pair.Health = Silent
 		return pair
@@ -189,16 +193,16 @@ func (p *Pair) addProblem(health Health, problem string) {
 // WriteTable writes one line per pair, and a total.
 func (r Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PAIR\tHEALTH\tPRIMARY\tADDRESS\tTERM\tPROBLEMS")
+	fmt.Fprintln(table, "PAIR\tHEALTH\tPRIMARY\tADDRESS\tTERM\tVERSION\tFREE\tPROMISED\tVMS\tIOPS\tWRITE P99\tPROBLEMS")
 	for _, pair := range r.Pairs {
 		findings := slices.Clone(pair.Problems)
 		for _, warning := range pair.Warnings {
 			findings = append(findings, "warning on "+warning)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", pair.Name, pair.Health, formatNode(pair.Primary), escapeCell(pair.PrimaryAddress), pair.Term,
-			escapeCell(strings.Join(findings, "; ")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", pair.Name, pair.Health, formatNode(pair.Primary), escapeCell(pair.PrimaryAddress), pair.Term,
+			pair.formatCells(), escapeCell(strings.Join(findings, "; ")))
 	}
-	fmt.Fprintf(table, "\n%d of %d pairs are healthy.\n", len(r.Pairs)-r.UnhealthyCount, len(r.Pairs))
+	fmt.Fprintf(table, "\n%d of %d pairs are healthy.\n", r.PairCount-r.UnhealthyCount, r.PairCount)
 	return table.Flush()
 }
 

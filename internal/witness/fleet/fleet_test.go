@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -86,4 +87,56 @@ func TestReportHasEachNodesProblemsAndWarnings(t *testing.T) {
 	var table strings.Builder
 	require.NoError(t, report.WriteTable(&table))
 	require.Contains(t, table.String(), "node a: second; warning on node b: low space")
+}
+
+func buildUsageReport() Report {
+	now := time.Now()
+	newEntry := func(name string, a, b witness.Summary) witness.PairEntry {
+		a.Time, b.Time, a.Serving, a.CanFailOver, b.CanFailOver = now, cmp.Or(b.Time, now), true, true, true
+		return witness.PairEntry{Pair: name, Record: membership.Record{Term: 1}, Summaries: [2]*witness.Summary{&a, &b}}
+	}
+	large := witness.Summary{Version: "0.5.0", Space: admin.Space{FreeBytes: 500 << 30}, VMCount: 1}
+	busy := witness.Summary{Version: "0.5.0", Space: admin.Space{FreeBytes: 200 << 30}, VMCount: 40, Load: admin.Load{RequestsPerSecond: 900, WriteP99Microseconds: 250}}
+	promised := witness.Summary{
+		Version: "0.5.1", Space: admin.Space{FreeBytes: 300 << 30, UnallocatedBytes: 190 << 30}, VMCount: 40,
+		Load: admin.Load{RequestsPerSecond: 100, WriteP99Microseconds: 1500}, Warnings: []string{"low space"},
+	}
+	return BuildReport([]witness.PairEntry{
+		newEntry("busy", busy, promised), newEntry("large", large, large), newEntry("old", large, witness.Summary{}),
+		newEntry("degraded", witness.Summary{Version: "0.5.0", Space: admin.Space{FreeBytes: 900 << 30}}, witness.Summary{Time: now.Add(-time.Hour), VMCount: 99}),
+	}, now)
+}
+
+func TestTableCombinesTheUsageOfBothNodes(t *testing.T) {
+	var table strings.Builder
+	require.NoError(t, buildUsageReport().WriteTable(&table))
+	require.Regexp(t, `\nbusy .* 0.5.0,0.5.1 +300 GiB +190 GiB +40 +1000 +1.50 ms +warning on node b: low space\n`, table.String())
+	require.Regexp(t, `\ndegraded .* 0.5.0 +900 GiB +0 B +0 +0 +0.00 ms +node b has been silent`, table.String())
+	require.Regexp(t, `\nold .* 0.5.0,unknown( +-){6}\n`, table.String())
+}
+
+func TestSelectionFiltersAndSorts(t *testing.T) {
+	for selection, expected := range map[Selection]string{
+		{Order: "health"}:                       "degraded busy large old",
+		{Order: "name"}:                         "busy degraded large old",
+		{Order: "version"}:                      "degraded large busy old",
+		{Order: "space"}:                        "degraded large busy old",
+		{Order: "vms"}:                          "busy large old degraded",
+		{Order: "iops"}:                         "busy degraded large old",
+		{Order: "latency"}:                      "busy degraded large old",
+		{Order: "name", IsUnhealthy: true}:      "busy degraded",
+		{Order: "space", FitBytes: 100 << 30}:   "large busy",
+		{Order: "space", FitBytes: 101 << 30}:   "large",
+		{Order: "name", FitBytes: 1<<63 - 4096}: "",
+	} {
+		report := buildUsageReport()
+		require.NoError(t, report.Select(selection))
+		var names []string
+		for _, pair := range report.Pairs {
+			names = append(names, pair.Name)
+		}
+		require.Equal(t, expected, strings.Join(names, " "), "%+v", selection)
+		require.Equal(t, 4, report.PairCount)
+	}
+	require.ErrorContains(t, new(Report).Select(Selection{Order: "size"}), `cannot sort by "size"`)
 }

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
+	"twindisk/internal/base/delay"
 	"twindisk/internal/witness/setup"
 )
 
@@ -102,10 +103,6 @@ func fetchBootstrapAnswer(ctx context.Context, port *peerPort, peerAddress strin
 }
 
 func waitForRetry(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(200 * time.Millisecond):
-		return nil
-	}
+	delay.Sleep(ctx, 200*time.Millisecond)
+	return ctx.Err()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -42,7 +43,14 @@ func (w *testWitness) connect(address string, files pki.Files) *grpc.ClientConn 
 func (w *testWitness) putAsOperator(key, value string) {
 	connection := w.connectAsOperator()
 	defer connection.Close()
-	_, err := pb.NewKVClient(connection).Put(w.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)}, grpc.WaitForReady(true))
+	var err error
+	w.retryUntilSuccess(func() error {
+		_, err = pb.NewKVClient(connection).Put(w.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)}, grpc.WaitForReady(true))
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrAuthOldRevision) { // etcd applies no request that overlaps a pair's registration.
+			return err
+		}
+		return nil
+	})
 	require.NoError(w, err)
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"twindisk/internal/base/delay"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -30,9 +32,7 @@ func reclaimSpace(ctx context.Context, server *etcdserver.EtcdServer, kv clientv
 		if err := shrinkDatabase(ctx, server, kv); err != nil {
 			slog.Error("cannot shrink the database", "error", err)
 		}
-		select {
-		case <-time.After(alarmDuration):
-		case <-ctx.Done():
+		if !delay.Sleep(ctx, alarmDuration) {
 			return
 		}
 		for _, alarm := range alarms {

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """During a snapshot, each read of the primary's image takes 100 ms. A guest queues 128 writes of 256 KiB, and then one of 4 KiB.
 
-Expected: the snapshot fails rather than delay that write for longer than the default --max-delay of 2 s. --control takes no snapshot.
+Expected: the snapshot fails rather than delay that write for longer than its --max-delay of 2 s. --control takes no snapshot.
 """
 import time
 
@@ -32,7 +32,7 @@ def run_scenario():
     pair.create_volume(DATA_BYTES + MIB)
     base_latency = measure_latency(pair.a)
     if not IS_CONTROL:
-        pair.a.run_command("volume", "snapshot", "create", "vm", "backup", "--space", 2 * DATA_BYTES)
+        pair.a.run_command("volume", "snapshot", "create", "vm", "backup", "--space", 2 * DATA_BYTES, "--max-delay", f"{MAX_DELAY}s")
     pair.a.disk.set_rule(0, READ, "vm.img", error=0, delay_ms=100)
     latency = measure_latency(pair.a)
     states = [snapshot["state"] for snapshot in pair.a.get_status()["snapshots"] or []]

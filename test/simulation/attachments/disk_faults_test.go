@@ -105,6 +105,19 @@ func TestSlowDiskIsNamedAndExcludedAndRarelyTriesToRejoin(t *testing.T) {
 	}
 }
 
+// No write waits for a fifth of disk_timeout, as behind the buffer pool's quotas and the congestion windows.
+func TestSlowDiskWithAShortQueueIsExcluded(t *testing.T) {
+	for _, id := range []block.NodeID{nodeA, nodeB} {
+		runWithLargePool(t, func(s *simulation, p *process) {
+			end := s.limitDisk(id, 15*time.Millisecond)
+			s.runWritesUntil(p, 10*diskTimeout, func() bool { return s.isExcluded(id) })
+			require(s.isExcluded(id), "the slow node %s is not excluded", id)
+			end()
+			s.requireNoRestart(p)
+		})
+	}
+}
+
 func TestEquallySlowDisksAreNotExcluded(t *testing.T) {
 	runWithLargePool(t, func(s *simulation, p *process) {
 		term, slower := s.getTerm(), drawElement(s, []block.NodeID{nodeA, nodeB})

@@ -34,6 +34,9 @@ func (e *Executor) Post(callback func()) {
 // PostDeferrable implements eventloop.Executor. The world already runs executors in any order.
 func (e *Executor) PostDeferrable(_ time.Duration, callback func()) { e.Post(callback) }
 
+// GetWorkerIndex implements eventloop.Executor.
+func (e *Executor) GetWorkerIndex() int { return 0 }
+
 // ExpectInput implements eventloop.Executor.
 func (e *Executor) ExpectInput() { e.assertCurrent("Executor.ExpectInput") }
 

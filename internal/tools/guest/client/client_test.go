@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/tools/guest/client"
-	"twindisk/internal/tools/guest/qemutest"
+	"twindisk/test/support/qemutest"
 )
 
 const diskSize = 64 << 20

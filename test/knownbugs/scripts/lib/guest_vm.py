@@ -50,15 +50,6 @@ def build_vhost_arguments(socket_path, queue_count=4, name="disk", device_option
     ]
 
 
-def build_nbd_arguments(socket_path, export_name, name="disk"):
-    return [
-        "-blockdev",
-        f"nbd,node-name={name},server.type=unix,server.path={socket_path},export={export_name},reconnect-delay=60,discard=unmap",
-        "-device",
-        f"virtio-blk-pci,id={name}-device,drive={name}",
-    ]
-
-
 def build_vmstate_arguments(run_directory):
     return ["-object", f"dbus-vmstate,id=twindisk,id-list=twindisk,addr=unix:path={run_directory}/vmstate.sock"]
 

@@ -2,14 +2,13 @@
 
 Run as root. TWINDISK_HOOKS is the directory of the hooks; its default is packaging/hooks beside TWINDISK_BIN.
 """
-import glob
 import os
 import struct
 import subprocess
 import sys
 import time
 
-from pair_harness import TWINDISK, Pair, wait_until
+from pair_harness import TWINDISK, Pair
 
 if os.getpid() != 1:
     os.execvp("unshare", ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, *sys.argv])
@@ -106,11 +105,6 @@ class HookPair(Pair):
             with open(f"{node.definition_directory}/{path}", "w") as file:
                 file.write(text)
 
-    def start_vm(self, name, volume=None):
-        primary = self.find_primary()
-        primary.run_command("vms", "start", name)
-        wait_until(lambda: list_writing_volumes(primary, [volume or name]), 30, f"the guest of {name} writes")
-
 
 def read_guest_state(node, volume):
     """Return (write_count, error_count, phase) from the node's image."""
@@ -123,18 +117,6 @@ def list_writing_volumes(node, volumes, seconds=1):
     before = [read_guest_state(node, volume) for volume in volumes]
     time.sleep(seconds)
     return [volume for volume, state in zip(volumes, before) if read_guest_state(node, volume) != state]
-
-
-def list_qemu_pids(node):
-    pids = []
-    for path in glob.glob("/proc/[0-9]*/cmdline"):
-        try:
-            command = open(path).read()
-        except OSError:
-            continue
-        if "qemu-system" in command.split("\0")[0] and f"{node.directory}/vhost" in command:
-            pids.append(int(path.split("/")[2]))
-    return pids
 
 
 def run_virsh(node, *arguments, timeout=30):
@@ -187,10 +169,3 @@ def convert_to_linux(pair, name):
             text = text.replace("32M", "128M") + f"-kernel\n{kernel}\n-initrd\n{initrd}\n-append\n{command_line}\n"
         with open(path, "w") as file:
             file.write(text)
-
-
-def format_read_only_disk(node, volume):
-    """Return the XML of a SCSI controller with a read-only NBD disk of node."""
-    disk = node.run_command("volume", "xml", volume, "--nbd").stdout.replace('dev="vda" bus="virtio"', 'dev="sda" bus="scsi"')
-    disk = "\n".join(line for line in disk.splitlines() if "<reconnect" not in line)
-    return '<controller type="scsi" model="virtio-scsi"/>' + disk.replace("</disk>", "<readonly/></disk>")

@@ -50,26 +50,6 @@ def make_block(version, index):
     return (f"{version}@{index}|".encode() * BLOCK_SIZE)[:BLOCK_SIZE]
 
 
-def classify_block(data, index):
-    """Return the version that make_block encoded in data, or 'zeros' or 'corrupt'."""
-    if data == bytes(BLOCK_SIZE):
-        return "zeros"
-    version = data.split(b"@")[0][:20].decode("latin1")
-    return version if data == make_block(version, index) else "corrupt"
-
-
-def count_values(values):
-    counts = {}
-    for value in values:
-        counts[value] = counts.get(value, 0) + 1
-    return counts
-
-
-def read_image_versions(path, indexes):
-    with open(path, "rb") as image:
-        return count_values(classify_block(os.pread(image.fileno(), BLOCK_SIZE, index * BLOCK_SIZE), index) for index in indexes)
-
-
 class Proxy:
     """A loopback TCP proxy. While is_cut is true, it forwards nothing. It cuts itself once should_cut() is true before a transfer."""
 
@@ -187,15 +167,8 @@ class Daemon:
         reports = json.loads(self.run_command("verify", "report", "--json").stdout)["divergences"]
         return [(r["volume"], r["first_block"], r["block_count"], r["cause"], r["damaged_node"], r["repaired"]) for r in reports]
 
-    def count_quarantine_bytes(self):
-        return sum(map(os.path.getsize, glob.glob(f"{self.data_directory}/metadata/quarantine/*.bin")))
-
     def get_image_path(self, volume="vm"):
         return f"{self.data_directory}/volumes/{volume}.img"
-
-    def get_metadata_path(self, kind):
-        is_global = kind in ("superblock", "catalog")
-        return f"{self.data_directory}/metadata/{kind}" if is_global else glob.glob(f"{self.data_directory}/metadata/volumes/*.{kind}")[0]
 
     def open_export(self, volume="vm", timeout=2):
         deadline = time.monotonic() + timeout
@@ -221,22 +194,6 @@ class Daemon:
         handle.flush()
         handle.shutdown()
         log_event(f"{self.name} acknowledged {len(indexes)} blocks of version {version} on {volume}, and a flush")
-
-    def read_versions(self, indexes, volume="vm"):
-        handle, versions = self.open_export(volume), []
-        for index in indexes:
-            try:
-                versions.append(classify_block(bytes(handle.pread(BLOCK_SIZE, index * BLOCK_SIZE)), index))
-            except nbd.Error as error:
-                versions.append(error.errno)
-        handle.shutdown()
-        log_event(f"NBD read of {volume} on {self.name}: {count_values(versions)}")
-        return count_values(versions)
-
-    def copy_store(self, target_directory):
-        os.makedirs(target_directory)
-        subprocess.run(["cp", "-a", f"{self.data_directory}/metadata", f"{self.data_directory}/volumes", target_directory], check=True)
-        log_event(f"backup of {self.name}'s metadata/ and volumes/")
 
     def erase_store(self):
         for name in ("metadata", "volumes"):
@@ -276,18 +233,6 @@ class Pair:
         for node in self.nodes:
             node.start_process()
 
-    def signal_nodes(self, signal_number):
-        for node in self.nodes:
-            node.process.send_signal(signal_number)
-        for node in self.nodes:
-            node.process.wait(30)
-        log_event(f"{signal_number.name} a and b")
-
-    def cut_link(self, is_cut=True):
-        for node in self.nodes:
-            node.peer_proxy.set_cut(is_cut)
-        log_event(f"replication link is_cut={is_cut}")
-
     def find_primary(self):
         return next((node for node in self.nodes if node.is_running() and node.get_status().get("serving")), None)
 
@@ -314,17 +259,6 @@ class Pair:
             flags = ["--path-a", paths[0], "--path-b", paths[1]]
         self.find_primary().run_command("volume", "create", volume, "--size", size, *flags)
         return paths
-
-    def log_outcome(self, paths, indexes):
-        """Run a full verify, and log both images' versions, the reports and the quarantine size."""
-        primary = self.find_primary()
-        exit_status = primary.run_command("verify", "run", check=False).returncode
-        images, reports = [read_image_versions(path, indexes) for path in paths], primary.list_reports()
-        log_event(
-            f"verify run exit status={exit_status}; image a={images[0]} image b={images[1]}; {len(reports)} reports {reports[:4]}; "
-            f"quarantine bytes={sum(node.count_quarantine_bytes() for node in self.nodes)}"
-        )
-        return images, reports
 
 
 def run_main(scenario):

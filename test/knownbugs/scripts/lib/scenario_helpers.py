@@ -1,11 +1,9 @@
 """Steps that several scripts share. Requires root."""
 import ctypes
-import shutil
-import signal
 import subprocess
 import sys
 
-from pair_harness import log_event, wait_until
+from pair_harness import log_event
 
 IS_CONTROL = "--control" in sys.argv
 if IS_CONTROL:
@@ -23,20 +21,6 @@ def run_shell(command):
     subprocess.run(command, shell=True, check=True)
 
 
-def clear_run_directory(*nodes):
-    """Remove the state that a reboot removes."""
-    for node in nodes:
-        shutil.rmtree(f"{node.directory}/volatile", ignore_errors=True)
-
-
-def cut_power(pair):
-    """Stop both daemons at the same time, kill them, and clear their run directories."""
-    for node in pair.nodes:
-        node.process.send_signal(signal.SIGSTOP)
-    pair.signal_nodes(signal.SIGKILL)
-    clear_run_directory(*pair.nodes)
-
-
 def is_healthy(node):
     return node.run_command("status", "--check", check=False).returncode == 0
 
@@ -47,9 +31,3 @@ def log_status(node):
         return log_event(f"{node.name} does not answer; last log line: {node.read_log().splitlines()[-1][:400]}")
     fields = {key: status[key] for key in ("state", "replica", "serving", "can_fail_over", "problems", "warnings")}
     log_event(f"{node.name}: {fields} healthy={is_healthy(node)} reports={node.list_reports()[:3]}")
-
-
-def force_promotion(node):
-    wait_until(node.get_status, 15, f"{node.name} answers")
-    node.run_command("promote", "--force", "--yes")
-    node.wait_serving()

@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import select
 import socket
 import struct
 
@@ -16,7 +15,7 @@ RING_SIZE, DESCRIPTOR_OFFSET, AVAILABLE_OFFSET, USED_OFFSET, HEADER_OFFSET, STAT
     16384,
 )
 TABLE_OFFSET, CONTROL_SIZE, MEMORY_ADDRESS = 1 << 19, 1 << 20, 1 << 30
-READ, WRITE, FLUSH, GET_ID, DISCARD, WRITE_ZEROES = 0, 1, 4, 8, 11, 13
+READ, WRITE, FLUSH, DISCARD, WRITE_ZEROES = 0, 1, 4, 11, 13
 
 
 class VhostClient:
@@ -61,24 +60,3 @@ class VhostClient:
 
     def receive_reply(self):
         return self.socket.recv(struct.unpack("<III", self.socket.recv(12, socket.MSG_WAITALL))[2], socket.MSG_WAITALL)
-
-    def run_request(self, kind, sector, segments, timeout=60):
-        """Return the status byte of one request. segments holds (address, length)."""
-        struct.pack_into("<IIQ", self.control, HEADER_OFFSET, kind, 0, sector)
-        data_flags = 3 if kind in (READ, GET_ID) else 1
-        descriptors = [(HEADER_OFFSET, 16, 1), *((address, length, data_flags) for address, length in segments), (STATUS_OFFSET, 1, 2)]
-        table = b"".join(struct.pack("<QIHH", *descriptor, index + 1) for index, descriptor in enumerate(descriptors))
-        self.control[TABLE_OFFSET : TABLE_OFFSET + len(table)] = table
-        struct.pack_into("<QIHH", self.control, DESCRIPTOR_OFFSET, TABLE_OFFSET, len(table), 4, 0)  # An indirect descriptor.
-        self.request_count += 1
-        struct.pack_into("<H", self.control, AVAILABLE_OFFSET + 2, self.request_count & 0xFFFF)
-        os.eventfd_write(self.kick_fd, 1)
-        while struct.unpack_from("<H", self.control, USED_OFFSET + 2)[0] != self.request_count & 0xFFFF:
-            if not select.select([self.call_fd], [], [], timeout)[0]:
-                raise TimeoutError(f"no reply within {timeout} s")
-            os.eventfd_read(self.call_fd)
-        return self.control[STATUS_OFFSET]
-
-    def read_serial(self):
-        self.run_request(GET_ID, 0, [(DATA_OFFSET, 20)])
-        return self.control[DATA_OFFSET : DATA_OFFSET + 20].rstrip(b"\0").decode()
