@@ -26,7 +26,8 @@ func (r *Replica) GetCondition() volumestate.Condition {
 	return volumestate.Condition(r.condition.Load())
 }
 
-// SetCondition durably changes the condition. If that needs a full comparison, the whole volume becomes dirty, and no write may be pending.
+// SetCondition durably changes the condition. After an error, the replica is current only if it was before.
+// If condition needs a full comparison, the whole volume becomes dirty, and no write may be pending.
 func (r *Replica) SetCondition(t *task.Task, condition volumestate.Condition) error {
 	err := r.storeCondition(t, condition)
 	if err != nil || !r.store.isStarted.Load() || condition == volumestate.Current && faultpoint.IsActive("stale-state-hides-readmission") {
@@ -69,8 +70,25 @@ func (r *Replica) storeCondition(t *task.Task, condition volumestate.Condition) 
 		return err
 	}
 	defer r.checkpointLock.Unlock()
+	if condition == volumestate.Current {
+		return r.storeCurrent(t)
+	}
 	r.applyCondition(condition)
 	_, err := r.checkpointLocked(t, false)
+	return err
+}
+
+// storeCurrent requires checkpointLock. GetCondition returns Current only once that is durable, since
+// callers skip the store for a current replica. A worse condition instead takes effect before its store.
+func (r *Replica) storeCurrent(t *task.Task) error {
+	previous, hadForeignContent := r.state.Condition, r.state.HasForeignContent
+	r.state.Condition, r.state.HasForeignContent = volumestate.Current, false
+	r.expectRejectedPayloads()
+	_, err := r.checkpointLocked(t, false)
+	if err != nil && !faultpoint.IsActive("current-without-stored-state") {
+		r.state.Condition, r.state.HasForeignContent = previous, hadForeignContent
+	}
+	r.condition.Store(uint32(r.state.Condition))
 	return err
 }
 
@@ -130,8 +148,6 @@ func (r *Replica) applyCondition(condition volumestate.Condition) {
 	}
 	if rejectsPayloads(condition) {
 		r.RejectPayloads()
-	} else if condition == volumestate.Current {
-		r.expectRejectedPayloads()
 	}
 	if condition == volumestate.RolledBack && !faultpoint.IsActive("rollback-keeps-unknown-sums") {
 		r.rejectUnknownSums()

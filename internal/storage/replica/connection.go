@@ -47,7 +47,7 @@ func (s *Summary) CollectDifferences() *rangeset.Set {
 
 // GetSummary returns a summary whose position is durable. Only writes without the peer may be pending.
 func (r *Replica) GetSummary(t *task.Task) (Summary, error) {
-	if r.state.Condition != volumestate.Current { // Open may have changed it only in memory.
+	if r.GetCondition() != volumestate.Current { // Open or a failed SetCondition may have changed it only in memory.
 		if _, err := r.Checkpoint(t); err != nil {
 			return Summary{}, err
 		}

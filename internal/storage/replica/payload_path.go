@@ -76,7 +76,7 @@ func (r *Replica) takesPayloadPath(w *Write) bool {
 	if !w.MayLog || len(w.Sums) == 0 || !isUseful && !w.overlapsPayload {
 		return false
 	}
-	isHealthy := w.err == nil && r.writeBack.err == nil && r.state.Condition == volumestate.Current && r.writer.HasRoom()
+	isHealthy := w.err == nil && r.writeBack.err == nil && r.GetCondition() == volumestate.Current && r.writer.HasRoom()
 	hasShare := r.Image.payloads.usedCount+count <= s.getVolumeShare() && s.payloadCount.Load()+count <= s.getNodeShare()
 	return isHealthy && (hasShare || faultpoint.IsActive("payloads-without-share"))
 }
