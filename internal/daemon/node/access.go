@@ -12,55 +12,48 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
 	"twindisk/internal/serve/access"
-	"twindisk/internal/serve/attachment"
 )
 
-// checkAccess fails unless client may open exportName, which names a volume or a snapshot.
-func (f *frontend) checkAccess(client access.Client, exportName string) error {
-	allowed, err := f.filterAllowedExports(client, []string{exportName})
+// checkAccess fails unless client may open target.
+func (f *frontend) checkAccess(client access.Client, target exportTarget) error {
+	allowed, err := f.filterAllowedTargets(client, []exportTarget{target})
 	if err == nil && len(allowed) == 0 {
 		err = fmt.Errorf("user %d: %w", client.UserID, access.ErrDenied)
 	}
 	return err
 }
 
-// filterAllowedExports removes from exportNames those that client may not open.
-func (f *frontend) filterAllowedExports(client access.Client, exportNames []string) ([]string, error) {
+// filterAllowedTargets removes from targets those that client may not open.
+func (f *frontend) filterAllowedTargets(client access.Client, targets []exportTarget) ([]exportTarget, error) {
 	if access.IsTrusted(client.UserID) {
-		return exportNames, nil
+		return targets, nil
 	}
 	policy, err := access.LoadPolicy(f.config.VMUserDirectory())
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(exportNames, func(name string) bool {
-		return !policy.Allows(client, f.describeTarget(name))
+	return slices.DeleteFunc(targets, func(target exportTarget) bool {
+		return target.isImport || !policy.Allows(client, f.describeTarget(target))
 	}), nil
 }
 
-// describeTarget returns a target without VMs if exportName names no served volume.
-func (f *frontend) describeTarget(exportName string) access.Target {
-	volumeName, snapshotName, isSnapshot := strings.Cut(exportName, admin.SnapshotSeparator)
-	name, _ := attachment.ParseName(volumeName)
-	target := access.Target{Names: []string{volumeName}}
-	f.mutex.Lock()
-	server := f.servers[name]
-	isNameReused := server != nil && server.volume.IsNameReused
-	f.mutex.Unlock()
-	if server != nil {
-		qualifiedName := attachment.FormatQualifiedName(name, server.id)
-		target = access.Target{Names: []string{qualifiedName}, VMPIDs: f.vms.history.ListPIDs(qualifiedName)}
-		if !isNameReused { // Otherwise a definition with the plain name may be that of the previous customer.
-			target.Names = append(target.Names, name)
+func (f *frontend) describeTarget(target exportTarget) access.Target {
+	described := access.Target{Names: []string{target.requestedName}}
+	if server := target.server; server != nil {
+		described = access.Target{
+			IsServed: true, Names: []string{server.qualifiedName}, VMPIDs: f.vms.history.ListPIDs(server.qualifiedName),
+		}
+		if !server.isNameReused { // Otherwise a definition with the plain name may be that of the previous customer.
+			described.Names = append(described.Names, server.name)
 		}
 	}
-	if isSnapshot {
-		snapshotName, _, _ = strings.Cut(snapshotName, admin.DeltaSeparator)
-		for _, name := range slices.Clone(target.Names) {
-			target.Names = append(target.Names, name+admin.SnapshotSeparator+snapshotName)
+	if target.isSnapshot {
+		snapshotName, _, _ := strings.Cut(target.snapshotName, admin.DeltaSeparator)
+		for _, name := range slices.Clone(described.Names) {
+			described.Names = append(described.Names, name+admin.SnapshotSeparator+snapshotName)
 		}
 	}
-	return target
+	return described
 }
 
 // shareSockets gives paths the group of the vhost-user directory, so that one group admits the VMs' users.

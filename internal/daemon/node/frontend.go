@@ -120,10 +120,6 @@ func (f *frontend) describeRoleLocked() error {
 	return admin.Errorf(admin.Unavailable, "node %s is not serving", f.config.Node)
 }
 
-func (f *frontend) isImportingLocked(name string) bool {
-	return f.servers[name].volume.IsImporting
-}
-
 // ReportDivergences implements pair.Frontend.
 func (f *frontend) ReportDivergences(reports []divergence.Report) {
 	f.vms.hooks.NotifyDivergences(reports...)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,15 +15,33 @@ import (
 	"twindisk/internal/serve/nbd"
 )
 
-// nbdTarget is the export that a client has named.
-type nbdTarget struct {
-	client attachment.Client
+// exportTarget is a parsed export name. The access check and the open use the same value, so they mean the same volume.
+type exportTarget struct {
+	// server is nil if the volume is not served.
 	server *volumeServer
-	// volumeName is the plain name. snapshotName counts only if isSnapshot.
-	volumeName, snapshotName string
-	isSnapshot               bool
+	// requestedName is the volume's plain or qualified name, and volumeName the plain one.
+	requestedName, volumeName string
+	// snapshotName counts only if isSnapshot. It may end with admin.DeltaSeparator and a bitmap's name.
+	snapshotName                      string
+	isQualified, isImport, isSnapshot bool
 	// token follows the name. It is that of a URI, or the ID of a snapshot.
 	token string
+}
+
+// nbdTarget is the export that a client has named.
+type nbdTarget struct {
+	exportTarget
+	client attachment.Client
+}
+
+// resolveExportName returns the target of exportName, and the error of findServer for it.
+func (f *frontend) resolveExportName(exportName string) (target exportTarget, err error) {
+	exportName, target.token, _ = strings.Cut(exportName, attachment.TokenSeparator)
+	exportName, target.snapshotName, target.isSnapshot = strings.Cut(exportName, admin.SnapshotSeparator)
+	target.requestedName, target.isImport = strings.CutSuffix(exportName, admin.ImportExportSuffix)
+	target.volumeName, target.isQualified = attachment.ParseName(target.requestedName)
+	target.server, err = f.findServer(target.volumeName, target.isImport)
+	return target, err
 }
 
 // ListNames implements nbd.Exports.
@@ -31,15 +50,33 @@ func (f *frontend) ListNames(userID int) []string {
 		return nil
 	}
 	f.mutex.Lock()
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.servers)), f.isImportingLocked)
+	names := slices.Sorted(maps.Keys(f.servers))
 	f.mutex.Unlock()
 	for _, listed := range f.snapshots.List() {
 		if listed.State == admin.SnapshotReady {
 			names = append(names, listed.GetExportName())
 		}
 	}
-	names, _ = f.filterAllowedExports(access.Client{UserID: userID}, names) // Open reports the error.
+	var targets []exportTarget
+	for _, name := range names {
+		if target, err := f.resolveExportName(name); err == nil {
+			targets = append(targets, target)
+		}
+	}
+	targets, _ = f.filterAllowedTargets(access.Client{UserID: userID}, targets) // Open reports the error.
+	names = names[:0]
+	for _, target := range targets {
+		names = append(names, target.formatPlainName())
+	}
 	return names
+}
+
+// formatPlainName returns the name of the volume's or the snapshot's export, without an ID or a token.
+func (t exportTarget) formatPlainName() string {
+	if t.isSnapshot {
+		return t.volumeName + admin.SnapshotSeparator + t.snapshotName
+	}
+	return t.volumeName
 }
 
 // LookUp implements nbd.Exports.
@@ -54,27 +91,25 @@ func (f *frontend) LookUp(request nbd.OpenRequest) (bitmapNames []string, err er
 
 func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err error) {
 	t.client = attachment.IdentifyNBDClient(request.PID, request.HasAllocationContext)
-	request.Name, t.token, _ = strings.Cut(request.Name, attachment.TokenSeparator)
-	var requestedName string
-	requestedName, t.snapshotName, t.isSnapshot = strings.Cut(request.Name, admin.SnapshotSeparator)
-	requestedName, isImporter := strings.CutSuffix(requestedName, admin.ImportExportSuffix)
-	t.volumeName, t.client.UsesQualifiedName = attachment.ParseName(requestedName)
-	if request.HasAllocationContext && !isImporter {
+	t.exportTarget, err = f.resolveExportName(request.Name)
+	t.client.UsesQualifiedName = t.isQualified
+	if request.HasAllocationContext && !t.isImport {
 		t.client.AssumeHypervisor()
 	}
-	if err := f.checkAccess(access.Client{UserID: request.UserID, PID: request.PID, IsVM: t.client.IsHypervisor}, request.Name); err != nil {
+	client := access.Client{UserID: request.UserID, PID: request.PID, IsVM: t.client.IsHypervisor}
+	if err = cmp.Or(f.checkAccess(client, t.exportTarget), err); err != nil {
 		return t, err
 	}
-	if t.server, err = f.findServer(t.volumeName, isImporter && !t.client.IsVM()); err != nil {
-		return t, err
+	if t.isImport && t.client.IsVM() {
+		return t, newUnfinishedImportError(t.volumeName)
 	}
 	// Only release 0.4.0 has made such a process the owner, and its VM runs on. A failed import cannot be resumed.
 	if t.client.NeedsURI {
 		owner, isOwned := f.tokens.findOwner(t.server.id, t.volumeName)
-		t.client.NeedsURI = !isImporter && (!isOwned || t.client.PID == 0 || owner.Process.PID != t.client.PID)
+		t.client.NeedsURI = !t.isImport && (!isOwned || t.client.PID == 0 || owner.Process.PID != t.client.PID)
 	}
-	if t.client.UsesQualifiedName && requestedName != t.server.qualifiedName {
-		return t, nbd.UnknownExportError(fmt.Sprintf("volume %.70q does not exist: another volume now has its name", requestedName))
+	if t.isQualified && t.requestedName != t.server.qualifiedName {
+		return t, nbd.UnknownExportError(fmt.Sprintf("volume %.70q does not exist: another volume now has its name", t.requestedName))
 	}
 	return t, nil
 }

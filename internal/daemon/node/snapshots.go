@@ -47,9 +47,8 @@ func (f *frontend) openSnapshot(target nbdTarget, isQuery bool) (nbd.Export, err
 		return nbd.Export{}, nbd.UnknownExportError(err.Error())
 	}
 	if !isQuery {
-		exportName := target.volumeName + admin.SnapshotSeparator + target.snapshotName
 		err = f.tokens.run(opened.Context, func(*task.Task) error {
-			return f.tokens.registry.AdmitSnapshotReader(identifyNBDClient(target.client), exportName, opened.ID, target.token)
+			return f.tokens.registry.AdmitSnapshotReader(identifyNBDClient(target.client), target.formatPlainName(), opened.ID, target.token)
 		})
 	}
 	if isQuery || err != nil {

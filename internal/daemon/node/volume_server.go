@@ -116,7 +116,7 @@ func (s *volumeServer) createSockets(f *frontend, logger *slog.Logger) (err erro
 		Path: path, QualifiedPath: f.config.VhostSocketPath(qualifiedName), Loop: s.loop, Device: s.device,
 		Barrier: &s.barrier, Serial: s.volume.Serial, Name: qualifiedName, Store: f.connections, Logger: logger,
 		CheckUser: func(userID, pid int) error {
-			return f.checkAccess(access.Client{UserID: userID, PID: pid, IsVM: true}, name)
+			return f.checkAccess(access.Client{UserID: userID, PID: pid, IsVM: true}, exportTarget{server: s})
 		},
 		AcquireGrant: s.acquireVhostGrant,
 		CheckReady: func(client attachment.Client) error {
@@ -147,11 +147,15 @@ func (s *volumeServer) closeNBDSocket() {
 func (s *volumeServer) checkImportLocked(isImporter bool) error {
 	switch {
 	case !isImporter && s.volume.IsImporting:
-		return fmt.Errorf("the import or restore of volume %s is unfinished", s.name)
+		return newUnfinishedImportError(s.name)
 	case isImporter && !s.volume.IsImporting:
 		return fmt.Errorf("volume %s has no unfinished import", s.name)
 	}
 	return nil
+}
+
+func newUnfinishedImportError(volumeName string) error {
+	return fmt.Errorf("the import or restore of volume %s is unfinished", volumeName)
 }
 
 func (s *volumeServer) openNBD(client attachment.Client, target holder.Target, isQuery bool) (nbd.Export, error) {

@@ -19,6 +19,8 @@ var ErrDenied = errors.New("a user other than root and the node's own may open o
 
 // Target is a volume or one of its snapshots.
 type Target struct {
+	// IsServed is false if the name matches no volume of the node. The other fields may then be incomplete.
+	IsServed bool
 	// Names has each name under which a VM's definition may refer to the target.
 	Names []string
 	// VMPIDs identifies the VM processes that have the volume.
@@ -73,5 +75,5 @@ func (p Policy) Allows(client Client, target Target) bool {
 			return false
 		}
 	}
-	return client.IsVM && !isListed && len(target.VMPIDs) == 0
+	return client.IsVM && !isListed && target.IsServed && len(target.VMPIDs) == 0
 }

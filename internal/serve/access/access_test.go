@@ -32,8 +32,10 @@ func TestPolicyAllows(t *testing.T) {
 		"unlisted VM that reconnects":   {unlistedID, true, access.Target{Names: []string{"web"}, VMPIDs: []int{clientPID}}, true},
 	} {
 		client := access.Client{UserID: c.userID, PID: clientPID, IsVM: c.isVM}
+		c.target.IsServed = true
 		require.Equal(t, c.expected, policy.Allows(client, c.target), name)
 	}
+	require.False(t, policy.Allows(access.Client{UserID: unlistedID, IsVM: true}, access.Target{Names: []string{"unknown"}}))
 }
 
 func TestLoadPolicy(t *testing.T) {
