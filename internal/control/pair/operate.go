@@ -142,11 +142,3 @@ func (p *Pair) ConfirmPair() error {
 	p.logger.Warn("an operator has confirmed the pair")
 	return nil
 }
-
-// DisconnectPeer ends the control connection and its links because of reason. The nodes then connect again.
-func (p *Pair) DisconnectPeer(reason error) {
-	if s := p.session; s != nil {
-		s.Close(reason)
-		p.step()
-	}
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -159,9 +158,8 @@ func (m *certificateMonitor) listCertificates(peerExpiry int64) []admin.Certific
 // revocationCheckInterval is how often the list of revoked keys is read.
 const revocationCheckInterval = time.Second
 
-var errKeyRevoked = errors.New("a key was revoked, so the peer must authenticate again")
-
-// watchRevocations ends the connections to the peer and the witness whenever list grows, until ctx ends. Each handshake checks the list itself.
+// watchRevocations reloads list until ctx ends, which ends the calls and the peer's connections that use a revoked key.
+// The connections to the witness end whenever list grows. Each handshake checks the list itself.
 func (n *node) watchRevocations(ctx context.Context, list *pki.RevocationList) {
 	var lastErr error
 	for keyCount := list.CountKeys(); awaitTick(ctx, revocationCheckInterval); {
@@ -171,7 +169,6 @@ func (n *node) watchRevocations(ctx context.Context, list *pki.RevocationList) {
 		}
 		if lastErr = err; list.CountKeys() > keyCount {
 			keyCount = list.CountKeys()
-			n.service.pair.Post(func() { n.service.pair.DisconnectPeer(errKeyRevoked) })
 			n.witness.Reconnect()
 			n.logger.Warn("the list of revoked keys has grown", "key_count", keyCount)
 		}

@@ -127,6 +127,7 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 	if err != nil {
 		return err
 	}
+	go n.watchRevocations(ctx, n.revoked)
 	certificates, err := startCertificateMonitor(ctx, n.config)
 	if err != nil {
 		return err
@@ -146,7 +147,6 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 		return err
 	}
 	n.frontend.vms.hooks.NotifyDivergences()
-	go n.watchRevocations(ctx, n.revoked)
 	go space.run(ctx, n.config, n.service.getPairStatus)
 	go n.frontend.recorder.SampleLoad(ctx, witness.StatusInterval)
 	return nil
@@ -325,7 +325,7 @@ func (n *node) listenForPeer() (transport.Network, error) {
 	}
 	network, err := transport.Listen(transport.Options{
 		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress, AddressCachePath: filepath.Join(settings.RunDirectory, "peer-addresses.json"),
-		ServerTLS: serverTLS, ClientTLS: clientTLS, Plaintext: settings.Plaintext, Logger: n.logger,
+		ServerTLS: serverTLS, ClientTLS: clientTLS, Revoked: n.revoked, Plaintext: settings.Plaintext, Logger: n.logger,
 	})
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ type RevocationList struct {
 	path     string
 	hashes   sync.Map
 	keyCount atomic.Int64
-	// watchers maps the *context.CancelFunc of each WatchCertificate to its keyHash.
+	// watchers maps the address of each callback of CallOnRevocation to its keyHash.
 	watchers sync.Map
 }
 
@@ -56,9 +56,9 @@ func (l *RevocationList) Reload() error {
 	for _, line := range lines {
 		if _, isKnown := l.hashes.LoadOrStore(line.hash, true); !isKnown {
 			l.keyCount.Add(1)
-			l.watchers.Range(func(cancel, hash any) bool {
+			l.watchers.Range(func(callback, hash any) bool {
 				if hash == line.hash {
-					(*cancel.(*context.CancelFunc))()
+					(*callback.(*func()))()
 				}
 				return true
 			})
@@ -100,15 +100,22 @@ func readRevocations(path string) (lines []revocation, err error) {
 	return lines, err
 }
 
+// CallOnRevocation calls callback on any goroutine once the key of certificate is listed, and at once if it is already.
+// It may do so twice. The caller must call stop.
+func (l *RevocationList) CallOnRevocation(certificate *x509.Certificate, callback func()) (stop func()) {
+	l.watchers.Store(&callback, hashKey(certificate))
+	if l.CheckCertificate(certificate) != nil {
+		callback()
+	}
+	return func() { l.watchers.Delete(&callback) }
+}
+
 // WatchCertificate returns a context that ends once the key of certificate is listed. The caller must call stop.
 func (l *RevocationList) WatchCertificate(parent context.Context, certificate *x509.Certificate) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(parent)
-	l.watchers.Store(&cancel, hashKey(certificate))
-	if l.CheckCertificate(certificate) != nil {
-		cancel()
-	}
+	stopWatch := l.CallOnRevocation(certificate, cancel)
 	return ctx, func() {
-		l.watchers.Delete(&cancel)
+		stopWatch()
 		cancel()
 	}
 }

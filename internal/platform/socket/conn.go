@@ -33,6 +33,9 @@ const (
 
 // Conn is a connected stream socket. Only its loop may use it.
 type Conn struct {
+	// OnClose, unless it is nil, runs in the first Close.
+	OnClose func()
+
 	loop    *eventloop.Loop
 	fd      int
 	watcher *eventloop.Watcher
@@ -177,7 +180,23 @@ func (c *Conn) Close() {
 		c.watcher.Close()
 	}
 	_ = unix.Close(c.fd) // The descriptor is released even on failure.
-	c.fd, c.readErr, c.writeErr = -1, net.ErrClosed, net.ErrClosed
+	c.fd = -1
+	c.discardQueues(net.ErrClosed)
+	if c.OnClose != nil {
+		c.OnClose()
+	}
+}
+
+// Fail discards the queued input and all output, and makes Read return err. The owner must still call Close.
+func (c *Conn) Fail(err error) {
+	if c.fd >= 0 {
+		c.discardQueues(err)
+		c.onReady()
+	}
+}
+
+func (c *Conn) discardQueues(err error) {
+	c.readErr, c.writeErr = err, err
 	c.input.discard(c.input.length)
 	c.output.discard(c.output.length)
 }

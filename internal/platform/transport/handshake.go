@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -45,7 +46,8 @@ func (local hello) checkPeer(peer hello) error {
 type handshake struct {
 	carrier *recordCarrier
 	// session is nil once the connection has switched to plaintext.
-	session *tls.Conn
+	session         *tls.Conn
+	peerCertificate *x509.Certificate
 }
 
 // establish runs exchange within timeouts.handshake, then removes tcp from Go's network
@@ -67,7 +69,7 @@ func (n *TCPNetwork) establish(ctx context.Context, tcp *net.TCPConn, exchange f
 	if err != nil {
 		return nil, err
 	}
-	return &tcpConnection{fd: fd, handshake: h, loss: &n.loss}, nil
+	return &tcpConnection{fd: fd, handshake: h, loss: &n.loss, revoked: n.options.Revoked}, nil
 }
 
 func (h *handshake) runClient(config *tls.Config, local hello) error {
@@ -79,6 +81,7 @@ func (h *handshake) runClient(config *tls.Config, local hello) error {
 	if err := binary.Read(h.session, binary.BigEndian, &peer); err != nil {
 		return err
 	}
+	h.peerCertificate = h.session.ConnectionState().PeerCertificates[0] // A TLS 1.3 server without resumption must send one.
 	if err := local.checkPeer(peer); err != nil {
 		return err
 	}
@@ -102,6 +105,7 @@ func (h *handshake) runServer(config *tls.Config, local hello) (ConnectionHeader
 	if len(state.PeerCertificates) == 0 {
 		return ConnectionHeader{}, errors.New("the peer presented no certificate")
 	}
+	h.peerCertificate = state.PeerCertificates[0]
 	// The reply precedes the check, so that both nodes report a mismatch.
 	if err := binary.Write(h.session, binary.BigEndian, local); err != nil {
 		return ConnectionHeader{}, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/platform/pki"
 	"twindisk/internal/platform/socket"
 )
 
@@ -18,6 +19,8 @@ type tcpConnection struct {
 	handshake
 	fd   int
 	loss *lossMeter
+	// revoked is Options.Revoked.
+	revoked *pki.RevocationList
 }
 
 // Open implements Connection. executor must be an *eventloop.Loop.
@@ -28,6 +31,9 @@ func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream
 	}
 	conn := socket.Open(loop, c.fd, onReady)
 	c.loss.watchConnection(loop, conn, segmentCounts{})
+	if c.revoked != nil {
+		conn.OnClose = c.revoked.CallOnRevocation(c.peerCertificate, func() { loop.Post(func() { conn.Fail(pki.ErrRevoked) }) })
+	}
 	if c.session == nil {
 		return conn
 	}

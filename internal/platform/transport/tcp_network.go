@@ -16,6 +16,7 @@ import (
 
 	"twindisk/internal/platform/connlimit"
 	"twindisk/internal/platform/dialer"
+	"twindisk/internal/platform/pki"
 	"twindisk/internal/platform/socket"
 )
 
@@ -35,6 +36,8 @@ type Options struct {
 	AddressCachePath string
 	// ServerTLS and ClientTLS must require and verify the peer's certificate.
 	ServerTLS, ClientTLS *tls.Config
+	// Revoked, unless it is nil, fails each Stream with pki.ErrRevoked once it lists the key of that stream's peer.
+	Revoked *pki.RevocationList
 	// Plaintext leaves data connections unencrypted after mutual authentication.
 	// Both nodes must have the same setting.
 	Plaintext bool
