@@ -49,6 +49,8 @@ type volume struct {
 	Export
 	// attachment is the one that the Gate has or is storing. A write may have cleared its save ID and its offer since.
 	attachment Attachment
+	// needsStore is that of the Gate, as of attachment.
+	needsStore bool
 	// isBusy means that a call or an ending has the volume to itself.
 	isBusy bool
 }
@@ -310,11 +312,13 @@ func runOnGates(t *task.Task, volumes []*volume, body func(*task.Task, *volume) 
 	var firstErr error // A failure must not keep task.ForEach from starting the remaining volumes.
 	_ = task.ForEach(t, volumes, len(volumes), func(t *task.Task, v *volume) error {
 		var current Attachment
+		var needsStore bool
 		err := t.Call(v.Gate.scheduler, func(t *task.Task) (err error) {
 			current, err = body(t, v)
+			needsStore = v.Gate.needsStore
 			return err
 		})
-		v.attachment, firstErr = current, cmp.Or(firstErr, err)
+		v.attachment, v.needsStore, firstErr = current, needsStore, cmp.Or(firstErr, err)
 		return nil
 	})
 	return firstErr
@@ -335,13 +339,14 @@ func (a *Arbiter) tick() {
 		a.reports[a.options.Self.Peer()].record(Call{Op: Heartbeat, Report: Report{HasCheckedVMs: true}})
 	}
 	for _, v := range a.listVolumes() {
-		if !v.isBusy && a.getAttachment(v, Heartbeat, a.options.Self) != v.attachment {
+		if !v.isBusy && (v.needsStore || a.getAttachment(v, Heartbeat, a.options.Self) != v.attachment) {
 			scheduler.Go(func(t *task.Task) { a.endAttachment(t, v) })
 		}
 	}
 }
 
 // endAttachment stores that the holder of v is gone, unless a report has listed it again since.
+// In either case it replaces the value of a failed store.
 func (a *Arbiter) endAttachment(t *task.Task, v *volume) {
 	volumes := []*volume{v}
 	defer a.lockVolumes(t, volumes)()

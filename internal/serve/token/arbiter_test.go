@@ -21,6 +21,8 @@ type fixture struct {
 	gate      *Gate
 	device    *blocktest.MemoryDevice
 	stored    block.AttachmentValue
+	// storeErr fails the next store, which nevertheless takes effect.
+	storeErr error
 	// events lists the device's requests and the stores.
 	events []string
 }
@@ -29,7 +31,9 @@ func (f *fixture) GetAttachment() block.AttachmentValue { return f.stored }
 
 func (f *fixture) StoreAttachment(value block.AttachmentValue, done func(error)) {
 	f.events, f.stored = append(f.events, "store"), value
-	f.scheduler.After(time.Millisecond, func() { done(nil) })
+	err := f.storeErr
+	f.storeErr = nil
+	f.scheduler.After(time.Millisecond, func() { done(err) })
 }
 
 func newFixture(t *testing.T, stored Attachment) *fixture {
@@ -96,6 +100,15 @@ func TestOnlyTheFirstWriteAfterASaveStores(t *testing.T) {
 	})
 	require.Equal(t, []string{"store", "write", "write"}, f.events)
 	require.Equal(t, Attachment{Token: own, Holder: RunningVM}, decodeAttachment(f.stored))
+}
+
+func TestAttachmentIsStoredAgainAfterFailedStore(t *testing.T) {
+	running := Attachment{Token: own, Holder: RunningVM}
+	f := newFixture(t, running)
+	f.storeErr = block.ErrUnavailable
+	require.ErrorIs(t, f.startCall(Save, isNeverAbandoned, Grant{Token: own, SaveID: current}).err, block.ErrUnavailable)
+	require.Equal(t, []string{"flush", "store", "store"}, f.events)
+	require.Equal(t, running, decodeAttachment(f.stored))
 }
 
 func TestChangeWithoutAClientClearsTheSaveIDAndDelaysASave(t *testing.T) {

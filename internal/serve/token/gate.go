@@ -22,6 +22,8 @@ type Gate struct {
 
 	scheduler  *task.Scheduler
 	attachment Attachment
+	// needsStore means that the latest store has failed, so the replicas may have another value than attachment.
+	needsStore bool
 	held       fifo.Queue[*block.Request]
 	// isLocked means that a task changes the attachment, or waits for the started requests in order to do so.
 	isLocked bool
@@ -118,19 +120,20 @@ func (g *Gate) unlock() {
 	g.startHeld()
 }
 
-// storeAttachment needs the lock. After an error the earlier attachment stays in force. The next primary may have
-// either, which is safe: no client has been told of the later one, and any further change replaces both.
+// storeAttachment needs the lock. After an error the earlier attachment stays in force, but the next primary may
+// have either. So Arbiter.tick stores the earlier one again.
 func (g *Gate) storeAttachment(t *task.Task, next Attachment) error {
 	switch {
 	case g.device == nil:
 		return block.ErrNotPrimary
-	case next == g.attachment:
+	case next == g.attachment && !g.needsStore:
 		return nil
 	}
 	err := t.AwaitError(func(done func(error)) { g.store.StoreAttachment(next.encode(), done) })
 	if err == nil {
 		g.attachment = next
 	}
+	g.needsStore = err != nil && !faultpoint.IsActive("failed-attachment-store-is-not-repeated")
 	return err
 }
 
