@@ -64,7 +64,7 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 		k.registry.ImportClients(listOldClients(f.config.VolatileDirectory()))
 	}
 	options.Network, options.OnPeerContact = k.endpoint.WrapNetwork(), k.endpoint.RecordPeerContact
-	options.BeginContentChange, options.DescribeClients = k.beginContentChange, f.describeClients
+	options.BeginContentChange, options.DescribeClients = f.beginContentChange, f.describeClients
 	k.pair = pair.New(options)
 	k.pair.HandleVMCommands(f.vms.handlePeerCommand)
 	scheduler.Post(func() { k.supervisor = holder.StartSupervisor(k.registry) })
@@ -195,14 +195,16 @@ func (k *tokens) changeRole(set export.Set, fencesClients bool) {
 }
 
 // beginContentChange implements pair.Options.BeginContentChange.
-func (k *tokens) beginContentChange(t *task.Task, name string) (end func(), err error) {
+func (f *frontend) beginContentChange(t *task.Task, name string) (end func(), err error) {
 	var selected, begun []routedVolume
-	for _, routed := range k.volumes {
+	for _, routed := range f.tokens.volumes {
 		if name == "" || routed.name == name {
 			selected = append(selected, routed)
 		}
 	}
+	endRepair := f.snapshots.BeginRepair(name)
 	end = func() {
+		endRepair()
 		for _, routed := range begun {
 			routed.loop.Post(routed.gate.RecordCompletion)
 		}

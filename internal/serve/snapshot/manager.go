@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"regexp"
@@ -14,6 +15,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/control/admin"
 )
@@ -27,6 +29,8 @@ const (
 	maxCountPerVolume = 4
 )
 
+var errRepaired = errors.New("`twindisk repair` may have changed the volume's content")
+
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Manager holds the snapshots of a node. Any goroutine may call its methods, but no event loop.
@@ -39,6 +43,8 @@ type Manager struct {
 	mutex   sync.Mutex
 	devices map[string]*Device
 	entries []*entry
+	// repairedVolumes has the argument of each BeginRepair that has not ended.
+	repairedVolumes []string
 }
 
 // entry is a snapshot that has not been deleted.
@@ -99,6 +105,30 @@ func (m *Manager) RemoveVolume(name string) (wait func()) {
 		<-idle
 		device.clients.Wait()
 	}
+}
+
+// BeginRepair precedes a change that does not pass through the Device of the volume called name, or of any volume
+// if name is empty. It fails their snapshots before any later work on their loops, and refuses new ones until end.
+// It waits for no loop and no disk.
+func (m *Manager) BeginRepair(name string) (end func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.repairedVolumes = append(m.repairedVolumes, name)
+	for _, e := range m.entries {
+		if m.isRepairedLocked(e.volumeName) && !faultpoint.IsActive("snapshot-outlasts-repair") {
+			e.device.executor.Post(func() { e.end(errRepaired) })
+		}
+	}
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		index := slices.Index(m.repairedVolumes, name)
+		m.repairedVolumes = slices.Delete(m.repairedVolumes, index, index+1)
+	}
+}
+
+func (m *Manager) isRepairedLocked(volumeName string) bool {
+	return slices.Contains(m.repairedVolumes, volumeName) || slices.Contains(m.repairedVolumes, "")
 }
 
 func checkSpec(spec admin.SnapshotSpec) error {
@@ -176,6 +206,8 @@ func (m *Manager) findDevicesLocked(spec admin.SnapshotSpec) (devices []*Device,
 		switch {
 		case m.devices[volumeName] == nil:
 			return nil, admin.Errorf(admin.NotFound, "volume %.60q does not exist", volumeName)
+		case m.isRepairedLocked(volumeName):
+			return nil, admin.Errorf(admin.Unavailable, "`twindisk repair` is changing volume %s: repeat the command afterwards", volumeName)
 		case slices.Contains(names, spec.Name):
 			return nil, admin.Errorf(admin.AlreadyExists, "volume %s already has a snapshot %s: delete it, or choose another name", volumeName, spec.Name)
 		case len(names) >= maxCountPerVolume:

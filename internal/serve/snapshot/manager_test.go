@@ -55,3 +55,32 @@ func TestInterruptedCreationLeavesNoSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairFailsAndRefusesSnapshotsOfItsVolumes(t *testing.T) {
+	for repairedName, expectedOtherState := range map[string]admin.SnapshotState{"first": admin.SnapshotReady, "": admin.SnapshotFailed} {
+		group, err := eventloop.NewGroup()
+		require.NoError(t, err)
+		t.Cleanup(func() { group.Close() })
+		loop := group.NewLoop()
+		m := NewManager(t.TempDir(), loop, slog.New(slog.DiscardHandler))
+		names := []string{"first", "second"}
+		for _, name := range names {
+			m.AddVolume(name, loop, blocktest.NewMemoryDevice(loop, 1<<20), &fakeBitmaps{})
+			t.Cleanup(func() { m.RemoveVolume(name)() })
+		}
+		_, err = m.Create(t.Context(), admin.SnapshotSpec{Volumes: names, Name: "before"})
+		require.NoError(t, err)
+
+		end := m.BeginRepair(repairedName)
+		m.ListBitmaps() // It runs on the loop, as the repair would.
+		require.Equal(t, admin.SnapshotFailed, m.List()[0].State)
+		require.Equal(t, expectedOtherState, m.List()[1].State)
+		spec := admin.SnapshotSpec{Volumes: names[:1], Name: "after"}
+		_, err = m.Create(t.Context(), spec)
+		require.ErrorContains(t, err, "is changing volume first")
+
+		end()
+		_, err = m.Create(t.Context(), spec)
+		require.NoError(t, err)
+	}
+}
