@@ -1,11 +1,5 @@
 package store
 
-import (
-	"errors"
-
-	"golang.org/x/sys/unix"
-)
-
 // confirmer delays the success of a sync until the syncs beside it have ended. One that fails may have lost any write
 // that was not durable yet, and may return after a later one that succeeds. Durable writes count as syncs.
 //
@@ -15,12 +9,10 @@ type confirmer struct {
 	counts [2]int
 	// current waits for the previous phase, and next for both.
 	current, next requestList
-	// failureCount counts the syncs that have failed.
-	failureCount uint64
 }
 
 func (c *confirmer) begin(r *request) {
-	r.isSyncing, r.phase, r.failureCount = true, c.phase, c.failureCount
+	r.isSyncing, r.phase = true, c.phase
 	c.counts[c.phase]++
 }
 
@@ -28,9 +20,6 @@ func (c *confirmer) begin(r *request) {
 func (c *confirmer) end(r *request, err error) {
 	r.isSyncing = false
 	c.counts[r.phase]--
-	if err != nil && r.op.Kind == Sync || errors.Is(err, unix.EIO) { // A write that lacks space has not synced.
-		c.failureCount++
-	}
 	if err == nil && (r.op.Kind == Sync || r.hasOwnSync) {
 		c.next.push(r)
 	} else {
@@ -40,7 +29,7 @@ func (c *confirmer) end(r *request, err error) {
 		switch confirmed := c.current.pop(); {
 		case confirmed == nil:
 			c.current, c.next, c.phase = c.next, requestList{}, 1-c.phase
-		case confirmed.op.Kind == Write && confirmed.failureCount != c.failureCount:
+		case confirmed.op.Kind == Write && confirmed.getConcurrentSyncError() != nil:
 			confirmed.start() // The write is repeated. For a Sync, the syncer reports the failure.
 		default:
 			confirmed.finish(nil)

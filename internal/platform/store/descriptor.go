@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -42,10 +43,13 @@ type descriptor struct {
 	punchReserve *reserve
 }
 
-// perform executes op. For Extend, it leaves the sync to the caller.
+// perform executes op.
 func (d *descriptor) perform(op *Op) error {
 	for {
 		err := d.dispatch(op)
+		if d.medium == blockDevice && (op.Kind == Write && err != nil || op.Kind == Discard || op.Kind == WriteZeros) {
+			err = cmp.Or(d.checkCapacity(op), err)
+		}
 		if IsNoSpace(err) && d.isStillFull() {
 			return errStillFull
 		} else if !errors.Is(err, unix.EINTR) {
@@ -83,25 +87,40 @@ func (d *descriptor) dispatch(op *Op) error {
 	return unix.EINVAL
 }
 
-// performWrite syncs a file on a disk in a call of its own. With RWF_DSYNC, a write that allocates would keep the
-// inode's lock during the journal's commit, and so each file would have only one request for each commit.
-func (d *descriptor) performWrite(op *Op) (err error) {
-	flags, needsSync := 0, op.IsDurable && d.medium == diskFile
-	if op.IsDurable && !needsSync {
+// performWrite leaves the sync of a file on a disk to the caller.
+func (d *descriptor) performWrite(op *Op) error {
+	flags := 0
+	if op.IsDurable && d.medium != diskFile {
 		flags = unix.RWF_DSYNC
 	}
 	if len(op.Gathered) > 0 {
-		err = d.writeGathered(op, flags)
-	} else {
-		err = d.write(op.Data, op.Offset, flags)
+		return d.writeGathered(op, flags)
 	}
-	if err == nil && needsSync {
-		err = unix.Fdatasync(d.fd)
+	return d.write(op.Data, op.Offset, flags)
+}
+
+// getSize fails for a block device of 0 bytes, which is how Linux presents a dead drive.
+func (d *descriptor) getSize() (int64, error) {
+	size, err := unix.Seek(d.fd, 0, io.SeekEnd)
+	if err == nil && size == 0 && d.medium == blockDevice {
+		err = newCapacityError(size)
+	}
+	return size, err
+}
+
+func newCapacityError(size int64) error {
+	return fmt.Errorf("%w: the block device has no bytes beyond offset %d", unix.EIO, size)
+}
+
+// checkCapacity fails if a block device ends before the range of op. Beyond the end, Linux fails a write
+// with ENOSPC, and skips a zeroing without an error.
+func (d *descriptor) checkCapacity(op *Op) error {
+	size, err := d.getSize()
+	if err == nil && size < op.Offset+max(op.Length, op.GetDataLength()) {
+		err = newCapacityError(size)
 	}
 	return err
 }
-
-func (d *descriptor) getSize() (int64, error) { return unix.Seek(d.fd, 0, io.SeekEnd) }
 
 // readInSteps lets the guests' requests pass between the parts of a scan's read. After a slow step it reads
 // all the rest, since each request costs much on a disk that is bound by seeks or by an IOPS limit.
@@ -123,10 +142,12 @@ func (d *descriptor) read(data []byte, offset int64) error {
 			return err
 		}
 		data, offset = data[count:], offset+int64(count)
-		if count == 0 {
+		if d.medium == blockDevice && count == 0 {
+			return newCapacityError(offset)
+		} else if count == 0 {
 			break
 		}
-		if len(data) > 0 {
+		if len(data) > 0 && d.medium != blockDevice {
 			// A short read is the end of the file, or precedes an error that the next read reports.
 			size, err := d.getSize()
 			if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -193,4 +194,23 @@ func TestFrozenFileSystemDoesNotBlockOtherGroups(t *testing.T) {
 	}()
 	<-done
 	require.NoError(t, write.Err)
+}
+
+func TestDeviceWithSectorsAboveBlockSizeIsRefused(t *testing.T) {
+	f, device := newFixture(t), attachLoopDevice(t, createTemporaryDirectory(t, "/dev/shm"), imageSize)
+	if exec.Command("losetup", "--sector-size", "16384", device).Run() != nil {
+		t.Skip("the kernel supports no sector size above the page size")
+	}
+	t.Cleanup(func() { runCommand(t, "losetup", "--sector-size", "512", device) })
+	_, err := f.disk.Open(device, false, f.loop)
+	require.ErrorContains(t, err, "its sectors have 16384 bytes")
+}
+
+func TestOverwritesSucceedOnFullBtrfs(t *testing.T) {
+	f, directory := newFixture(t), mountNewFileSystem(t, "btrfs", 320<<20)
+	image := f.openFile(filepath.Join(directory, "log"), imageSize)
+	f.requireSuccess(image, &Op{Kind: WriteZeros, Length: imageSize})
+	f.requireSuccess(image, &Op{Kind: Sync})
+	fillFileSystem(t, directory)
+	f.requireSuccess(image, &Op{Kind: Write, Data: allocateBuffer(t, imageSize, 1), IsDurable: true})
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/eventloop"
 )
 
@@ -122,6 +123,9 @@ func prepareDescriptor(fd int) (medium, error) {
 	case fileSystem.Type == unix.TMPFS_MAGIC:
 		result = memoryFile
 	}
+	if err := checkAlignment(fd); err != nil {
+		return 0, err
+	}
 	// udev takes a brief shared flock on a block device whenever a writer closes it.
 	if result != blockDevice {
 		if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
@@ -140,6 +144,18 @@ func prepareDescriptor(fd int) (medium, error) {
 		}
 	}
 	return result, nil
+}
+
+// checkAlignment fails if direct I/O cannot transfer single blocks. Linux reports the alignment from 6.1, before any exceeded a page.
+func checkAlignment(fd int) error {
+	var status unix.Statx_t
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status); err != nil {
+		return err
+	}
+	if status.Dio_offset_align > block.Size {
+		return fmt.Errorf("its sectors have %d bytes, and at most %d are supported", status.Dio_offset_align, block.Size)
+	}
+	return nil
 }
 
 // ReadFile implements FileSystem.
@@ -231,12 +247,22 @@ func createFile(path string) error {
 	}
 	created, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
 	if err == nil {
-		err = errors.Join(created.Sync(), created.Close())
+		err = errors.Join(disableCopyOnWrite(int(created.Fd())), created.Sync(), created.Close())
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return syncPath(directory)
+}
+
+// disableCopyOnWrite lets an overwrite on btrfs succeed without free space. It takes effect only on an empty file.
+func disableCopyOnWrite(fd int) error {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL
+	var fileSystem unix.Statfs_t
+	if err := unix.Fstatfs(fd, &fileSystem); err != nil || fileSystem.Type != unix.BTRFS_SUPER_MAGIC {
+		return err
+	}
+	return unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, noCopyOnWriteFlag)
 }
 
 // directoryMutex keeps a caller from relying on a directory that another has created but not yet synced.

@@ -39,6 +39,9 @@ type file struct {
 
 	syncer    *syncer
 	confirmer confirmer
+	// failedSyncCount includes the syncs of durable writes, and syncErr is the latest one's result.
+	failedSyncCount uint64
+	syncErr         error
 }
 
 // request is the state of one Op in flight. Its callbacks are bound once.
@@ -55,17 +58,21 @@ type request struct {
 	isRefused bool
 	// isDurable means that the kernel has synced the write.
 	isDurable bool
-	// hasOwnSync means that it has done so in a second system call.
+	// hasOwnSync means that the write has succeeded, and that a second system call was to sync it.
 	hasOwnSync bool
+	// failedSyncCount is that of the file at the request's start.
+	failedSyncCount uint64
 	// These belong to the confirmer.
-	isSyncing    bool
-	phase        int
-	failureCount uint64
+	isSyncing bool
+	phase     int
 
 	totalRetryDelay time.Duration
 
 	performFn, onBlockingDoneFn, onSlotFreedFn, onResultFn, startBlockingFn func()
 }
+
+// ownSync is never modified.
+var ownSync = Op{Kind: Sync}
 
 // requestPool holds values of type *request. All files share it, so that the few requests in use stay in the CPU's cache.
 var requestPool sync.Pool
@@ -128,7 +135,7 @@ func (f *file) getRequest(op *Op) *request {
 
 func (r *request) start() {
 	f, kind := r.file, r.op.Kind
-	r.isDurable, r.hasOwnSync = false, false
+	r.isDurable, r.hasOwnSync, r.failedSyncCount = false, false, f.failedSyncCount
 	if kind == Sync || r.op.isSyncingWrite() {
 		f.confirmer.begin(r)
 	}
@@ -162,15 +169,38 @@ func (r *request) onAIODone() {
 		r.isDurable = r.op.isSyncingWrite()
 		r.complete(nil)
 	case r.op.Kind == Sync && !r.isRefused:
+		r.noteFailure(errno)
 		r.complete(errno) // A second sync would not report the failure again.
 	case errno == unix.EOPNOTSUPP:
 		r.file.queue = nil // The file system lacks RWF_NOWAIT.
 		r.startBlocking()
-	case r.isRefused || errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR || IsNoSpace(errno):
+	case r.isRefused || errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR:
+		r.startBlocking()
+	case IsNoSpace(errno):
+		r.noteFailure(errno)
 		r.startBlocking()
 	default:
+		r.noteFailure(errno)
 		r.complete(errno)
 	}
+}
+
+// noteFailure follows each failed system call of r that may have included a sync. It precedes any retry, whose success
+// says nothing about the other writes that the sync has lost.
+func (r *request) noteFailure(err error) {
+	if f := r.file; r.op.Kind == Sync || r.op.isSyncingWrite() {
+		f.failedSyncCount++
+		f.syncErr, r.failedSyncCount = err, f.failedSyncCount
+		f.syncer.noteFailure(err)
+	}
+}
+
+// getConcurrentSyncError returns nil unless a sync of another request has failed since r started.
+func (r *request) getConcurrentSyncError() error {
+	if r.failedSyncCount == r.file.failedSyncCount {
+		return nil
+	}
+	return r.file.syncErr
 }
 
 func (r *request) startBlocking() {
@@ -184,13 +214,18 @@ func (r *request) startBlocking() {
 	f.executor.Offload(r.performFn, r.onBlockingDoneFn)
 }
 
+// perform syncs a durable write to a file on a disk in a call of its own. With RWF_DSYNC, a write that allocates would keep
+// the inode's lock during the journal's commit, and so each file would have only one request for each commit.
 func (r *request) perform() {
-	r.err = r.file.descriptor.perform(r.op)
-	if d := r.file.descriptor; r.totalRetryDelay >= noSpaceTimeout && IsNoSpace(r.err) {
+	d := r.file.descriptor
+	r.err = d.perform(r.op)
+	if r.hasOwnSync = r.err == nil && r.op.isSyncingWrite() && d.medium == diskFile; r.hasOwnSync {
+		r.err = d.perform(&ownSync)
+	}
+	if r.totalRetryDelay >= noSpaceTimeout && IsNoSpace(r.err) {
 		d.shortage.Store(&shortage{time: time.Now(), isHidden: d.hasFreeSpace()})
 	}
 	r.isDurable = r.err == nil && r.op.isSyncingWrite()
-	r.hasOwnSync = r.isDurable && r.file.descriptor.medium == diskFile
 }
 
 func (r *request) onBlockingDone() {
@@ -204,6 +239,11 @@ func (r *request) onBlockingDone() {
 
 // onResult handles the result of perform.
 func (r *request) onResult() {
+	// A write to a regular file that lacks space has not reached its sync.
+	isHoleWrite := IsNoSpace(r.err) && r.op.Kind == Write && !r.hasOwnSync && r.file.descriptor.medium != blockDevice
+	if r.err != nil && !isHoleWrite {
+		r.noteFailure(r.err)
+	}
 	if !IsNoSpace(r.err) || r.op.Kind == Sync || !r.scheduleRetry() {
 		r.complete(r.err)
 	}
@@ -237,7 +277,7 @@ func (r *request) finish(err error) {
 		err = fmt.Errorf("%s %s: %w", kindNames[op.Kind], f.path, err)
 	}
 	if !r.isDurable && op.Kind != Read && op.Kind != Sync && op.Kind != ListExtents && op.Kind != GetSize {
-		f.syncer.noteChange(op, err)
+		f.syncer.noteChange(err == nil, r.getConcurrentSyncError())
 	}
 	op.Err, r.op = err, nil
 	requestPool.Put(r)

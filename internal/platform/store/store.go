@@ -12,7 +12,7 @@ type Kind uint8
 
 // The kinds of Op.
 const (
-	// Read fills Data from Offset. Bytes past the end of the file read as zeros.
+	// Read fills Data from Offset. Bytes past the end of a regular file read as zeros.
 	Read Kind = iota
 	// Write writes all of Data at Offset. It is durable only after a later Sync, unless the Op has IsDurable.
 	Write
@@ -52,8 +52,8 @@ type Op struct {
 	// run on another goroutine, without a limit on their number, and take no time from the executor.
 	Process func()
 	// IsDurable makes a Write durable before it completes (RWF_DSYNC), with the metadata that is needed to read it.
-	// It promises nothing about other writes. If it fails with EIO, unsynced writes may be lost, and the next Sync
-	// reports that.
+	// It promises nothing about other writes. If its sync fails, unsynced writes may be lost, and the next Sync
+	// reports that, even if a retry has completed this write.
 	IsDurable bool
 	// Err is the result. It matches unix.ENOSPC only if space remained
 	// unavailable through the store's retries.
@@ -78,7 +78,7 @@ func (op *Op) GetDataLength() int64 {
 // isSyncingWrite reports whether op is submitted to the AIO queue with RWF_DSYNC.
 func (op *Op) isSyncingWrite() bool { return op.Kind == Write && op.IsDurable }
 
-// File is an open regular file or block device.
+// File is an open regular file or block device. A range beyond the end of a block device fails with EIO.
 type File interface {
 	// Submit starts op. Only the file's executor may call it. Operations in flight
 	// are unordered, and their number is not limited.

@@ -99,10 +99,35 @@ func TestDurableWriteIsRepeatedAfterFailureOfConcurrentSync(t *testing.T) {
 		return isIdle
 	}, time.Minute, time.Millisecond)
 	f.requireSuccess(image, &Op{Kind: Write, Data: allocateBuffer(t, block.Size, 2)})
-	f.loop.Call(func() { failing.complete(unix.EIO) })
+	f.loop.Call(func() {
+		failing.err = unix.EIO
+		failing.onResult()
+	})
 	<-done
 	require.NoError(t, write.Err)
 	read := &Op{Kind: Read, Data: allocateBuffer(t, block.Size, 0)}
 	f.requireSuccess(image, read)
 	require.Equal(t, data, read.Data)
+}
+
+// The write reaches the disk's cache before a sync fails, but its completion arrives afterwards.
+func TestWriteInFlightDuringFailedSyncFailsTheNextOne(t *testing.T) {
+	for _, failing := range []Op{{Kind: Sync}, {Kind: Write, Data: make([]byte, block.Size), IsDurable: true}} {
+		f := newFixture(t)
+		image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/dev/shm"), "image"), imageSize).(*file)
+		f.requireSuccess(image, &Op{Kind: Sync})
+		done := make(chan struct{})
+		f.loop.Call(func() {
+			image.Submit(&Op{Kind: Write, Data: make([]byte, block.Size), OnDone: func() { close(done) }})
+			failing.OnDone = func() {}
+			r := image.getRequest(&failing)
+			r.aioResult = -int64(unix.EIO)
+			r.onAIODone()
+		})
+		<-done
+		sync := &Op{Kind: Sync}
+		f.runOps(image, sync)
+		require.ErrorIs(t, sync.Err, unix.EIO, "kind %d", failing.Kind)
+		f.requireSuccess(image, sync)
+	}
 }

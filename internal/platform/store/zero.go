@@ -79,6 +79,10 @@ func (d *descriptor) discard(op *Op) error {
 	if err != nil {
 		return err
 	}
+	length := op.Length
+	if d.medium != blockDevice {
+		length = min(length, size-op.Offset) // The rest reads as zeros.
+	}
 	// On a block device, both modes are a write-zeroes command, and only the first may unmap.
 	mode, isSupported := uint32(unix.FALLOC_FL_PUNCH_HOLE), true
 	if op.KeepAllocated {
@@ -87,7 +91,7 @@ func (d *descriptor) discard(op *Op) error {
 	} else if d.punchReserve != nil {
 		defer d.punchReserve.refill(0) // Earlier punches may have freed less than they have borrowed.
 	}
-	return d.zeroInSteps(op, min(op.Length, size-op.Offset), func(offset, length int64) error {
+	return d.zeroInSteps(op, length, func(offset, length int64) error {
 		if isSupported && (!op.KeepAllocated || d.canReallocate()) {
 			zeroRange := func() error { return unix.Fallocate(d.fd, mode|unix.FALLOC_FL_KEEP_SIZE, offset, length) }
 			err := zeroRange()
