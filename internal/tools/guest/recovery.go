@@ -16,7 +16,6 @@ const (
 	retryInterval = 20 * time.Millisecond
 	// silenceTimeout is the stall after which a guest that is still connected tries the other node.
 	silenceTimeout = time.Second
-	probeTimeout   = time.Second
 )
 
 var errAbandoned = errors.New("the guest stopped or restarted before the reply")
@@ -92,8 +91,8 @@ func (vm *virtualMachine) superviseConnection(now time.Duration) {
 		vm.reconnectResult = startAttempt(vm.conn.Reconnect)
 	}
 	if (vm.isDisconnected || stall > silenceTimeout) && len(vm.targets) > 1 && vm.probeResult == nil {
-		target, options := vm.targets[1-vm.targetIndex], vm.clientOptions
-		vm.probeResult = startAttempt(func() client.Conn { return probeNode(target, options) })
+		target, options, timeout := vm.targets[1-vm.targetIndex], vm.clientOptions, vm.config.StallTimeout
+		vm.probeResult = startAttempt(func() client.Conn { return probeNode(target, options, timeout) })
 	}
 }
 
@@ -106,9 +105,10 @@ func startAttempt[T any](attempt func() T) chan T {
 	return result
 }
 
-// probeNode returns a connection to target if that serves a read, or else nil.
-func probeNode(target client.Target, options client.Options) client.Conn {
-	options.HandshakeTimeout = probeTimeout
+// probeNode returns a connection to target if that serves a read, or else nil. timeout bounds the handshake and
+// the read, and must outlast the node's queue of attachments: each repeated attempt would enter that at its end.
+func probeNode(target client.Target, options client.Options, timeout time.Duration) client.Conn {
+	options.DialTimeout = timeout
 	conn, err := client.Dial(target, options)
 	if err != nil {
 		return nil
@@ -117,7 +117,7 @@ func probeNode(target client.Target, options client.Options) client.Conn {
 	request := &client.Request{Op: client.OpRead, Data: make([]byte, content.SectorSize), OnDone: func(*client.Request) { isDone = true }}
 	conn.Submit(request)
 	err = conn.Send()
-	for deadline := readClock() + probeTimeout; err == nil && !isDone && readClock() < deadline; err = conn.Receive() {
+	for deadline := readClock() + timeout; err == nil && !isDone && readClock() < deadline; err = conn.Receive() {
 		_, _ = unix.Poll(conn.AppendPollFDs(nil), int(retryInterval.Milliseconds())) // Receive reports failures.
 	}
 	if !isDone || cmp.Or(err, request.Err) != nil {
@@ -146,9 +146,11 @@ func (vm *virtualMachine) closeConnections() {
 		vm.reconnectErr = <-vm.reconnectResult
 	}
 	if vm.probeResult != nil {
-		if conn := <-vm.probeResult; conn != nil {
-			conn.Close()
-		}
+		go func(result <-chan client.Conn) { // A silent node holds the probe until its timeout.
+			if conn := <-result; conn != nil {
+				conn.Close()
+			}
+		}(vm.probeResult)
 	}
 	vm.conn.Abort(errAbandoned)
 	for _, conn := range append(vm.retired, vm.conn) {

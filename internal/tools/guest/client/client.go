@@ -56,6 +56,8 @@ func NodeTarget(protocol Protocol, nodeDirectory, volume string) Target {
 type Options struct {
 	// HandshakeTimeout bounds one attempt to connect. The default is 5 s.
 	HandshakeTimeout time.Duration
+	// DialTimeout, if not 0, replaces HandshakeTimeout for the attempt of Dial.
+	DialTimeout time.Duration
 	// ReconnectTimeout is how long a Disk tries to reconnect to a lost server before
 	// it fails its requests. With the default, 0, it fails them at once.
 	ReconnectTimeout time.Duration
@@ -306,7 +308,9 @@ func (c *connBase) connect(handshake func(*net.UnixConn) error) error {
 		return err
 	}
 	defer func() { _ = socket.Close() }()
-	if err := socket.SetDeadline(time.Now().Add(c.options.HandshakeTimeout)); err != nil {
+	timeout := cmp.Or(c.options.DialTimeout, c.options.HandshakeTimeout)
+	c.options.DialTimeout = 0
+	if err := socket.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
 	if err := handshake(socket); err != nil {
