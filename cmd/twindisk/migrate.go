@@ -131,23 +131,44 @@ func reportStayedVMs(cmd *cobra.Command, results []migrationResult) (err error) 
 	return err
 }
 
-// evacuatePrimary precedes a switchover, after which the primary's server may be shut down.
+// evacuatePrimary precedes a switchover of a pair with per-VM hooks, after which the primary's server may be shut down.
 func evacuatePrimary(cmd *cobra.Command, node localNode, status admin.Status, mode admin.SwitchoverMode) (_ []migrationResult, err error) {
-	// The switchover itself names the reason for which it refuses a pair.
-	if !status.HasPerVMHooks || mode == admin.RoleOnly || status.State != admin.InSync || !status.WitnessReachable {
-		return nil, nil
+	deadline := time.Now().Add(admin.SwitchoverWitnessTimeout)
+	for status.State == admin.InSync && !status.WitnessReachable && time.Now().Before(deadline) {
+		time.Sleep(statusPollInterval)
+		if status, err = node.readStatus(cmd.Context()); err != nil {
+			return nil, err
+		}
+	}
+	if status.State != admin.InSync || !status.WitnessReachable {
+		return nil, admin.ErrSwitchoverUnavailable
 	}
 	if status, err = node.readCurrentVMs(cmd.Context()); err != nil {
 		return nil, err
 	}
-	primary := status.Node
-	if status.Role != admin.Primary {
-		primary = primary.Peer()
-	}
-	if err := keepVMsOff(cmd, node, status, primary); err != nil || mode == admin.RestartVMs {
+	if err := keepVMsOff(cmd, node, status, getPrimary(status)); err != nil || mode == admin.RestartVMs {
 		return nil, err
 	}
-	return migrateVMs(cmd, node, status, listVMsWithProcess(status, primary)), nil
+	return migrateVMs(cmd, node, status, listVMsWithProcess(status, getPrimary(status))), nil
+}
+
+// finishEvacuation follows the switchover, for the VMs that have ended on the former primary since evacuatePrimary.
+func finishEvacuation(cmd *cobra.Command, node localNode) error {
+	status, err := node.readCurrentVMs(cmd.Context())
+	if err == nil {
+		err = keepVMsOff(cmd, node, status, getPrimary(status).Peer())
+	}
+	if err != nil {
+		return fmt.Errorf("the roles have changed, but VMs that are off may start when the former primary stops: %w", err)
+	}
+	return nil
+}
+
+func getPrimary(status admin.Status) block.NodeID {
+	if status.Role == admin.Primary {
+		return status.Node
+	}
+	return status.Node.Peer()
 }
 
 // keepVMsOff stores the VMs that were powered off or saved on node. The pair would forget that at its shutdown.

@@ -29,7 +29,7 @@ func newSwitchoverCommand() *cobra.Command {
 	isRoleOnly := cmd.Flags().Bool("role-only", false, "move no VM: the former primary forwards its clients' requests")
 	restartsVMs := cmd.Flags().Bool("restart-vms", false, "shut the primary's VMs down, and start them on the other node")
 	cmd.MarkFlagsMutuallyExclusive("role-only", "restart-vms")
-	return bindStatus(cmd, func(cmd *cobra.Command, node localNode, status admin.Status, _ []string) error {
+	return bindStatus(cmd, func(cmd *cobra.Command, node localNode, status admin.Status, _ []string) (err error) {
 		mode := admin.KeepVMsIfPossible
 		if *isRoleOnly {
 			mode = admin.RoleOnly
@@ -37,15 +37,21 @@ func newSwitchoverCommand() *cobra.Command {
 			mode = admin.RestartVMs
 		}
 		warnAboutUncheckedImages(cmd, status)
-		migrations, err := evacuatePrimary(cmd, node, status, mode)
-		if err != nil {
-			return err
+		isEvacuation := status.HasPerVMHooks && mode != admin.RoleOnly
+		var migrations []migrationResult
+		if isEvacuation {
+			if migrations, err = evacuatePrimary(cmd, node, status, mode); err != nil {
+				return err
+			}
 		}
 		stayedErr := reportStayedVMs(cmd, migrations)
 		return cmp.Or(changeRole(cmd, node, func(ctx context.Context) error {
 			err := node.Switchover(ctx, mode)
 			if err == nil && (mode == admin.RestartVMs || mode != admin.RoleOnly && !status.HasPerVMHooks) {
 				waitForVMs(cmd, node)
+			}
+			if err == nil && isEvacuation {
+				return finishEvacuation(cmd, node)
 			}
 			return err
 		}), stayedErr)
@@ -141,13 +147,13 @@ func changeRole(cmd *cobra.Command, node localNode, action func(context.Context)
 
 const (
 	// vmStartTimeout bounds the wait for on_promote, whose attempts can take minutes if one VM cannot start.
-	vmStartTimeout      = 45 * time.Second
-	vmStartPollInterval = 100 * time.Millisecond
+	vmStartTimeout     = 45 * time.Second
+	statusPollInterval = 100 * time.Millisecond
 )
 
 // waitForVMs follows a completed switchover. It waits until the new primary has finished on_promote, and warns about VMs that may not run.
 func waitForVMs(cmd *cobra.Command, node localNode) {
-	for deadline := time.Now().Add(vmStartTimeout); ; time.Sleep(vmStartPollInterval) {
+	for deadline := time.Now().Add(vmStartTimeout); ; time.Sleep(statusPollInterval) {
 		status, err := node.readStatus(cmd.Context())
 		switch {
 		case err != nil: // The caller's next read of the status reports it.

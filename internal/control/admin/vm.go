@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/control/membership"
 )
 
 // VMState is the state of a VM on one node, or in the pair.
@@ -186,6 +188,13 @@ func formatVMNames(vms []VMStatus, matches func(VMStatus) bool) string {
 	}
 	return strings.Join(names, ", ")
 }
+
+// SwitchoverWitnessTimeout is how long a switchover waits after a failed call to the witness. The next call starts
+// within a second, and may take half of the lease duration.
+const SwitchoverWitnessTimeout = membership.WitnessLeaseDuration/2 + 2*time.Second
+
+// ErrSwitchoverUnavailable refuses a switchover that has changed nothing.
+var ErrSwitchoverUnavailable = Errorf(Unavailable, "a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 
 // SwitchoverMode says what a switchover does with the primary's VMs.
 type SwitchoverMode string

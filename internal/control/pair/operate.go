@@ -44,13 +44,14 @@ func (p *Pair) ExchangeRoles(t *task.Task, mode admin.SwitchoverMode, operation 
 		}
 		mode = admin.RestartVMs
 	}
+	p.awaitWitness(t, operation)
 	// The peer's heartbeat may bring a new record before the witness's reply does.
 	if p.machine.IsInSync() && p.machine.IsWitnessReachable() && !p.machine.IsConfirmed() {
 		p.waitFor(t, confirmationTimeout, p.machine.IsConfirmed)
 	}
 	s, before := p.session, p.machine.GetState().Record
 	if !p.machine.IsInSync() || !p.canRecordHandover(s) || p.isSwitching {
-		return admin.Errorf(admin.Unavailable, "a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
+		return admin.ErrSwitchoverUnavailable
 	}
 	var hasBegun bool
 	err := operation.Err()
@@ -78,6 +79,13 @@ func (p *Pair) ExchangeRoles(t *task.Task, mode admin.SwitchoverMode, operation 
 		_ = t.Offload(func() error { p.options.Frontend.StartGuests(); return nil })
 	}
 	return err
+}
+
+// awaitWitness gives each node of an in-sync pair time to repeat a failed call, whose timeout is shorter than a slow witness may take.
+func (p *Pair) awaitWitness(t *task.Task, operation admin.Operation) {
+	p.waitFor(t, admin.SwitchoverWitnessTimeout, func() bool {
+		return !p.machine.IsInSync() || operation.Err() != nil || p.machine.IsWitnessReachable() && !p.session.GetPeerHealth().LacksWitness
+	})
 }
 
 // canRecordHandover reports that both nodes of s reach a witness that holds the current record, and accepts writes.
@@ -117,6 +125,7 @@ func (p *Pair) handOver(
 			return true, err
 		}
 	}
+	p.awaitWitness(t, operation)
 	// A refusal would now restart the VMs in vain, so the requests and the sync may each take as long as a working disk may.
 	if err := p.quiesce(t, s, drainTimeout+2*p.options.DiskTimeout); err != nil {
 		return true, err

@@ -19,6 +19,8 @@ type Service struct {
 	Result admin.ScanResult
 	// Intercept, if not nil, runs first in each call but GetStatus. Its error fails the call.
 	Intercept func(ctx context.Context, call string, progress func(admin.Progress)) error
+	// EditStatus, if not nil, changes each copy of Status that GetStatus returns.
+	EditStatus func(*admin.Status)
 
 	mutex sync.Mutex
 	calls []string
@@ -57,7 +59,11 @@ func (s *Service) ListMethods() admin.Service {
 		GetStatus: func(context.Context) (admin.Status, error) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			return s.Status, nil
+			status := s.Status
+			if s.EditStatus != nil {
+				s.EditStatus(&status)
+			}
+			return status, nil
 		},
 		CreateVolume: func(ctx context.Context, spec admin.VolumeSpec, progress progressFunc) error {
 			call := fmt.Sprintf("CreateVolume %s %d %s %q", spec.Name, spec.Size, spec.Provisioning, spec.Paths)
