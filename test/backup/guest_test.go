@@ -130,5 +130,6 @@ func TestBackupsOfALinuxGuest(t *testing.T) {
 		umount /mnt`})
 	require.Equal(t, fmt.Sprint(counter), restored.WaitForLine("restored step "))
 	restored.RequireSuccess()
+	f.RequireIdentical("restored") // This waits until the images have the writes of the unmount, which may be only in the log.
 	f.runTool("/sbin/e2fsck", "-f", "-n", f.GetImagePath(nodeB, "restored"))
 }

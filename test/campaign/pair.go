@@ -145,6 +145,10 @@ func (p *pair) createCluster() (err error) {
 	options := cluster.Options{Directory: p.directory, Executable: p.options.Executable, VerifyRate: backgroundVerifyRate}
 	if p.options.secondaryDiskFault.Kind != "" {
 		options.VerifyRate = 0 // The checkers must meet that fault before verify does.
+		// After a takeover, the faulty disk would break another rule first.
+		options.Configure = func(settings *config.Node) {
+			settings.TakeoverTimeout, settings.IOHoldTimeout = 2*operationTimeout, 2*operationTimeout
+		}
 	}
 	err = cluster.Up(p.ctx, options)
 	if err != nil {

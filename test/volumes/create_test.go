@@ -216,6 +216,7 @@ func TestBlankReplacementNode(t *testing.T) {
 		p.WriteVolume(nodeA, name, imageSize, data)
 	}
 	for _, node := range []block.NodeID{nodeB, nodeA} {
+		p.AwaitInSync() // Blocks that node has missed would be copied without a report.
 		p.StopNodes(syscall.SIGKILL, node)
 		require.NoError(t, os.RemoveAll(p.GetPath(node, "metadata")))
 		require.NoError(t, os.RemoveAll(p.GetPath(node, "volumes")))

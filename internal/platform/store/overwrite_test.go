@@ -40,6 +40,7 @@ func TestOverwritesTakeNoThread(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, data := newFixture(t), allocateBuffer(t, block.Size, 1)
+			f.waitForAIOContext()
 			image := f.openFile(path, imageSize)
 			f.requireSuccess(image, &Op{Kind: WriteZeros, Length: imageSize})
 			f.requireSuccess(image, &Op{Kind: Write, Data: data})

@@ -59,9 +59,11 @@ func TestFilesProtocolWritesBothCopies(t *testing.T) {
 func TestSlowThresholdListsSlowerRequests(t *testing.T) {
 	daemon, _ := startDaemon(t)
 	result, err := startGuest(t, "--node-dir", daemon.Directory, "--slow-threshold=1ns")()
-	require.NoError(t, err)
+	require.NoError(t, err, result.Problems)
 	require.Len(t, result.SlowRequests, int(result.Write.Count+result.Read.Count+result.WriteFlush.Count))
+	// The checker cannot explain a sector that QEMU's read has torn between an earlier run's data and a write.
+	daemon, _ = startDaemon(t)
 	result, err = startGuest(t, "--node-dir", daemon.Directory, "--slow-threshold=1h")()
-	require.NoError(t, err)
+	require.NoError(t, err, result.Problems)
 	require.Empty(t, result.SlowRequests)
 }

@@ -1,0 +1,11 @@
+# Tests changed for failures in CI
+
+[The list of failures](flaky-tests.md#the-bug-round-after-050) has the evidence. No load, seed or check has been reduced.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestBackupsOfALinuxGuest` | It waits for complete images and compares them, before `e2fsck` reads node b's | The raw image lacks a small write for 50 ms after its acknowledgement |
+| `TestSlowThresholdListsSlowerRequests` | Its second run has new images | `--allow-torn-sectors` explains a torn sector only by zeros and by this run's writes |
+| `TestOverwritesTakeNoThread` | It waits for an AIO context, as its neighbours do | Other processes can use up `fs.aio-max-nr` |
+| `TestCampaignFindsADiskThatLosesWrites` | Its pair has a `takeover_timeout` of 2 minutes | It plants a fault in the secondary, and expects the rule that this breaks. No other campaign test changes |
+| `TestBlankReplacementNode` | It waits until the pair is in sync before each kill | It expects a report of every block, which a resync would take for missed writes |
