@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -19,7 +20,7 @@ import (
 )
 
 var oldProgram = flag.String("old-program", "",
-	"the program from which TestUpgradeFromEarlierRelease upgrades, in all its cases (default: some cases from 0.4.0)")
+	"the program from which TestUpgradeFromEarlierRelease upgrades, in all its cases (default: some cases from 0.4.0 and 0.5.0)")
 
 // upgradeCase is the state in which an upgrade finds a pair.
 type upgradeCase struct {
@@ -31,8 +32,8 @@ type upgradeCase struct {
 	powerLossNodes []block.NodeID
 	// protocol is that of all guests, unless it is empty.
 	protocol client.Protocol
-	// isQuick cases run without -old-program too.
-	isQuick bool
+	// formats are those from which the case runs without -old-program.
+	formats []int
 }
 
 // TestUpgradeFromEarlierRelease follows the runbook under a Linux guest and simulated guests, which never restart.
@@ -40,22 +41,29 @@ func TestUpgradeFromEarlierRelease(t *testing.T) {
 	const stop, kill = syscall.SIGTERM, syscall.SIGKILL
 	primary, secondary := []block.NodeID{pairtest.A}, []block.NodeID{pairtest.B}
 	for name, test := range map[string]upgradeCase{
-		"in sync":                 {signal: stop, isQuick: true},
-		"on NBD":                  {signal: stop, protocol: client.NBD, isQuick: true},
+		"in sync":                 {signal: stop, formats: []int{4, 5}},
+		"on NBD":                  {signal: stop, protocol: client.NBD, formats: []int{4, 5}},
 		"degraded":                {signal: stop, isDegraded: true},
 		"after a crash":           {signal: kill},
 		"on NBD, after a crash":   {signal: kill, protocol: client.NBD},
-		"degraded, after a crash": {signal: kill, isDegraded: true, isQuick: true},
+		"degraded, after a crash": {signal: kill, isDegraded: true, formats: []int{4, 5}},
 
 		"after a power loss of the secondary":           {signal: stop, powerLossNodes: secondary},
-		"after a power loss of the primary":             {signal: stop, powerLossNodes: primary},
+		"after a power loss of the primary":             {signal: stop, powerLossNodes: primary, formats: []int{5}},
 		"degraded, after a power loss of the secondary": {signal: kill, isDegraded: true, powerLossNodes: secondary},
 		"degraded, after a power loss of the primary":   {signal: kill, isDegraded: true, powerLossNodes: primary},
 	} {
-		if test.isQuick || *oldProgram != "" {
+		if *oldProgram != "" {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				checkUpgrade(t, test)
+				checkUpgrade(t, test, *oldProgram)
+			})
+			continue
+		}
+		for _, format := range test.formats {
+			t.Run(fmt.Sprintf("%s, format %d", name, format), func(t *testing.T) {
+				t.Parallel()
+				checkUpgrade(t, test, pairtest.BuildRelease(t, format))
 			})
 		}
 	}
@@ -72,11 +80,7 @@ func (p *pair) losePowerUnderLoad(id block.NodeID) *node {
 	return p.getNodes()[id.Peer()]
 }
 
-func checkUpgrade(t *testing.T, test upgradeCase) {
-	previous := *oldProgram
-	if previous == "" {
-		previous = pairtest.BuildRelease(t, 4)
-	}
+func checkUpgrade(t *testing.T, test upgradeCase, previous string) {
 	p := startEarlierRelease(t, previous)
 	primary := p.a
 	for _, id := range test.powerLossNodes {
@@ -95,9 +99,9 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 		waitForWrite(t, vm)
 		guests.WaitForSeconds(1)
 	}
-	// startConverted starts a node. One that has crashed first runs the previous release, until awaitRecovery returns.
+	// startConverted starts a node. One that has crashed and needs a conversion first runs the previous release, until awaitRecovery returns.
 	startConverted := func(n *node, hasCrashed bool, awaitRecovery func()) {
-		if hasCrashed {
+		if hasCrashed && !p.IsConverted(n.id) {
 			p.StartPrevious(n.id)
 			awaitRecovery()
 			n.stop(syscall.SIGTERM)

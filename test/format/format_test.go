@@ -2,7 +2,7 @@
 //
 // The archives in testdata are never regenerated. A release that changes the format adds one:
 //
-//	go test ./test/format -run Current -output "$PWD/test/format/testdata/format-6.tar.gz"
+//	go test ./test/format -run Current -output "$PWD/test/format/testdata/format-7.tar.gz"
 package format
 
 import (

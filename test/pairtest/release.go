@@ -14,7 +14,7 @@ import (
 )
 
 // releaseCommits holds the commit of each earlier format.
-var releaseCommits = map[int]string{1: "2fc8806", 2: "cb9df79", 3: "009fd02", 4: "e2607a65"}
+var releaseCommits = map[int]string{1: "2fc8806", 2: "cb9df79", 3: "009fd02", 4: "e2607a65", 5: "a9d18a25"}
 
 // laterKeys matches the lines of a node.toml that some earlier release refuses.
 var laterKeys = regexp.MustCompile(`(?m)^(vm_directory|log_size|degraded_flush|polling|role_return_delay|control_address) .*\n`)
@@ -80,7 +80,7 @@ func (p *Pair) StartPrevious(nodes ...block.NodeID) {
 	}
 }
 
-// IsConverted reports whether node's data directory has the current format.
+// IsConverted reports whether node's data directory has a format that needs no conversion.
 func (p *Pair) IsConverted(node block.NodeID) bool {
 	paths, err := filepath.Glob(p.GetPath(node, "metadata/volumes/*.state"))
 	require.NoError(p.t, err)

@@ -66,7 +66,7 @@ func TestPeerOfAnotherProtocolVersionPreventsForcedPromotion(t *testing.T) {
 	p := startExcludedNode(t)
 	var peerVersion atomic.Uint32
 	stop := answerHandshakes(t, p, &peerVersion)
-	for _, version := range []uint32{1, 2, 3, transport.ProtocolVersion + 1} {
+	for _, version := range []uint32{1, 2, 3, 5, transport.ProtocolVersion + 1} {
 		peerVersion.Store(version)
 		versions := fmt.Sprintf("the peer has wire protocol version %d and this node has version %d", version, transport.ProtocolVersion)
 		requireFirstProblem(t, p, versions)

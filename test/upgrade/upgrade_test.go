@@ -66,7 +66,7 @@ func TestArchivesUpgradeWhole(t *testing.T) {
 	}
 }
 
-// currentFormatDirectory has the archives that need no conversion. The release that changes the format converts them too.
+// currentFormatDirectory has the archives that need no conversion.
 const currentFormatDirectory = "testdata/format-5"
 
 func listConvertedFormats(t *testing.T) []string {

@@ -125,7 +125,7 @@ func (c *converter) rewriteCatalog() error {
 	catalog, err := c.readCatalog()
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrDamaged) {
 		return nil
-	} else if err != nil || catalog.format == envelope.FormatVersion {
+	} else if err != nil || catalog.format >= envelope.MinFormatVersion {
 		return err
 	}
 	catalog.Sequence++

@@ -1,4 +1,4 @@
-// Package convert turns a cleanly stopped data directory of formats 1 to 4 into format 5. It is the only package that
+// Package convert turns a cleanly stopped data directory of formats 1 to 4 into the current one. It is the only package that
 // reads those formats. It never changes an image.
 //
 // A conversion has four steps:
@@ -64,7 +64,7 @@ func Convert(t *task.Task, scheduler *task.Scheduler, options Options) (format u
 	if c.superblock == nil {
 		return 0, c.wrapError(c.requireNoOldFiles(t))
 	}
-	if c.superblock.format < envelope.FormatVersion {
+	if c.superblock.format < envelope.MinFormatVersion {
 		format, c.DiskID = c.superblock.format, c.superblock.Membership.Disk
 		if err := c.prepare(t); err != nil {
 			return format, fmt.Errorf("%s has format %d, and %w: %w", c.MetadataDirectory, format, ErrNotConverted, err)

@@ -93,7 +93,7 @@ func (c *converter) readSuperblock(t *task.Task) (*oldSuperblock, error) {
 	if format1 != nil && (newest == nil || newest.Generation <= firstGenerationCount) {
 		newest = format1
 	}
-	if newest == nil || newest.format == envelope.FormatVersion {
+	if newest == nil || newest.format >= envelope.MinFormatVersion {
 		return newest, nil // The daemon handles damage and read errors.
 	}
 	if newest.Pair != c.Pair || newest.Node != c.Node {

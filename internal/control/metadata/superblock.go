@@ -43,7 +43,7 @@ func (r CatalogReference) Equal(other CatalogReference) bool {
 
 // decodeSuperblock rejects a copy from before a conversion.
 func decodeSuperblock(content []byte) (superblock Superblock, err error) {
-	if _, version, err := envelope.Decode(superblockMagic, content); err == nil && version < envelope.FormatVersion {
+	if _, version, err := envelope.Decode(superblockMagic, content); err == nil && version < envelope.MinFormatVersion {
 		return superblock, fmt.Errorf("%w: it has the earlier format %d", envelope.ErrDamaged, version)
 	}
 	err = decodeJSON(superblockMagic, content, &superblock)

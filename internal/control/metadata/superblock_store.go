@@ -93,7 +93,8 @@ type superblockFile struct {
 	isBlank bool
 }
 
-// Read returns the newest valid superblock of node in pair. It rewrites a file that is damaged or stale.
+// Read returns the newest valid superblock of node in pair. It rewrites a file that is damaged or stale,
+// or of an earlier format, after which that format's release refuses the directory.
 // It fails if an unreadable copy may be the only one that has minRevision.
 func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, node block.NodeID, minRevision uint64) (Superblock, error) {
 	decode := func(content []byte) (Superblock, uint64, error) {
@@ -128,7 +129,7 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 	for index, file := range files {
 		reason := file.slots[newest.generation%slotCount].compareWith(newest)
 		if reason == nil && !file.isFormatted {
-			reason = errors.New("its header is damaged, or it is not allocated")
+			reason = errors.New("its header is damaged or of an earlier format, or it is not allocated")
 		}
 		if reason != nil {
 			logger.Warn("a copy of a metadata file is unusable and will be rewritten", "path", s.paths[index], "error", reason)

@@ -15,7 +15,7 @@ import (
 
 // ProtocolVersion identifies the format of everything that the two nodes exchange.
 // Nodes with different versions refuse to connect.
-const ProtocolVersion uint32 = 5
+const ProtocolVersion uint32 = 6
 
 // hello is the first message in each direction after the TLS handshake, in big-endian
 // byte order. Its layout is the same in every version, so a mismatch can be reported.

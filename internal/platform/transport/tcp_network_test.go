@@ -197,7 +197,7 @@ func BenchmarkStream(b *testing.B) {
 
 // ErrRefused would tell a node that its peer has stopped, but a peer with another version may be serving.
 func TestEarlierProtocolVersionIsRejectedInBothDirections(t *testing.T) {
-	const expected = "the peer has wire protocol version 1 and this node has version 5"
+	const expected = "the peer has wire protocol version 1 and this node has version 6"
 	config := newTLSConfig(t)
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", config)
 	require.NoError(t, err)

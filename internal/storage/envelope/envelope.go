@@ -9,7 +9,10 @@ import (
 )
 
 // FormatVersion is the version of every structure that this program writes.
-const FormatVersion = 5
+const FormatVersion = 6
+
+// MinFormatVersion is the earliest format that needs no conversion. The later ones only add to it.
+const MinFormatVersion = 5
 
 const (
 	magicSize      = 8
