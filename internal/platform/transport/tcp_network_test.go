@@ -225,5 +225,5 @@ func TestEarlierProtocolVersionIsRejectedInBothDirections(t *testing.T) {
 	require.NoError(t, err)
 	reply, err := io.ReadAll(connection)
 	require.NoError(t, err)
-	require.Equal(t, append([]byte{0, 0, 0, 5}, make([]byte, 17)...), reply, "the earlier node can name both versions")
+	require.Equal(t, append([]byte{0, 0, 0, 6}, make([]byte, 17)...), reply, "the earlier node can name both versions")
 }

@@ -13,7 +13,7 @@ const testMagic = "TWDTESTS"
 
 func TestFormatIsStable(t *testing.T) {
 	content := Encode(testMagic, []byte("abc"))
-	require.Equal(t, "TWDTESTS\x05\x00\x00\x00\x03\x00\x00\x00abc", string(content[:len(content)-4]))
+	require.Equal(t, "TWDTESTS\x06\x00\x00\x00\x03\x00\x00\x00abc", string(content[:len(content)-4]))
 	payload, _, err := Decode(testMagic, append(content, 0, 0, 0))
 	require.NoError(t, err)
 	require.Equal(t, "abc", string(payload))
