@@ -68,6 +68,39 @@ func TestAllowRestoreIsNeededForEachVolume(t *testing.T) {
 	f.requirePattern(nodeA, 7)
 }
 
+func TestAnyWriteEndsAllowRestore(t *testing.T) {
+	for name, prepareWrite := range map[string]func(fixture) (write func()){
+		"OtherNode": func(f fixture) func() {
+			return func() {
+				f.RunCommand(nodeA, 0, "switchover", "--role-only")
+				require.Equal(f.t, nodeB, f.AwaitInSync())
+				f.writePattern(nodeB, 7)
+			}
+		},
+		"OpenConnection": func(f fixture) func() {
+			tool := f.startLibnbd(nodeA)
+			return func() { tool.execute(`h.pwrite(b"\x07" * 4096, 0)`) }
+		},
+	} {
+		for _, hasObject := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/hasObject=%t", name, hasObject), func(t *testing.T) {
+				f := startFixture(t)
+				arguments := f.saveNewVM(f.listDiskArguments(false, "vm00"))
+				write := prepareWrite(f)
+				f.RunCommand(nodeA, 0, "volume", "allow-restore", "vm00")
+				write()
+				if hasObject { // The node then awaits a Load, and refuses the VM only at its first request.
+					object := vmstate.FormatObject(f.GetPath(nodeA, "vmstate.sock"))
+					require.False(t, f.tryRestoredWrite(append(arguments, "-object", object), "disk0"))
+				} else {
+					f.requireVMFailsToStart(arguments, staleSaveText)
+				}
+				f.requirePattern(f.AwaitInSync(), 7)
+			})
+		}
+	}
+}
+
 func TestVMIsRestoredAfterTheOwnerOfItsReadOnlyDiskHasExited(t *testing.T) {
 	f := startFixture(t)
 	f.RunCommand(nodeA, 0, "volume", "create", "iso", "--size", "16M")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"twindisk/internal/serve/fdstore"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/snapshot"
+	"twindisk/internal/serve/token"
 	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/serve/vmstate"
 )
@@ -157,10 +159,12 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	f.tokens.call(func(*task.Task) {
 		for index, volume := range status.Volumes {
 			server := f.servers[volume.Name] // checkUnused reads /proc, which for all volumes would take milliseconds.
-			status.Volumes[index].Attached = server != nil && server.count > 0 || f.tokens.checkUnused(volume.ID, volume.Name, server) != nil
+			status.Volumes[index].Attached = server != nil && server.count > 0 || isInUse(f.tokens.checkUnused(volume.ID, volume.Name, server))
 		}
 	})
 }
+
+func isInUse(err error) bool { return err != nil && !errors.Is(err, token.ErrPeerUsageUnknown) }
 
 // suspend precedes a shutdown. VMs keep their unfinished requests for the next process.
 func (f *frontend) suspend() {

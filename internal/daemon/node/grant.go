@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/control/admin"
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/holder"
+	"twindisk/internal/serve/token"
 	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/serve/vmhistory"
 )
@@ -64,9 +65,6 @@ func (s *volumeServer) acquireGrant(
 	ctx context.Context, client attachment.Client, identity holder.Identity, target holder.Target,
 ) (*grant, error) {
 	target.VolumeID, target.Name, target.IsExclusive = s.id, s.name, client.UsesQualifiedName
-	if target.Access != holder.ResumeVhost {
-		target.IsRestoreAllowed = s.allowsRestore.Swap(false)
-	}
 	g, done := &grant{server: s, identity: identity}, make(chan error, 1)
 	g.ctx, g.cancel = context.WithCancelCause(s.ctx)
 	go func() {
@@ -104,9 +102,14 @@ func (s *volumeServer) acquireGrant(
 func (g *grant) attach(t *task.Task, target holder.Target) (err error) {
 	s, registry, process := g.server, g.server.tokens.registry, g.identity.Process
 	s.tokens.refreshProcesses(s.id)
+	if target.Access != holder.ResumeVhost {
+		target.RestoreSaveID, s.restoreSaveID = s.restoreSaveID, token.SaveID{}
+	}
 	// A migration would complete without Load, and leave the VM without its disk.
-	if g.identity.IsIncoming && !target.IsRestoreAllowed && !registry.IsKnown(process) && !s.vmState.HasClient(process.PID) {
-		return holder.ErrNotLoaded
+	if g.identity.IsIncoming && !registry.IsKnown(process) && !s.vmState.HasClient(process.PID) {
+		if err := registry.CheckRestore(t, target); err != nil {
+			return err
+		}
 	}
 	if g.session, err = registry.Attach(t, g.identity, target); err != nil {
 		return err
@@ -186,15 +189,21 @@ func (s *service) AttachVolume(ctx context.Context, name string) (string, error)
 	return fmt.Sprintf("%s%s%x", name, attachment.TokenSeparator, uri[:]), err
 }
 
-func (s *service) AllowRestore(_ context.Context, name string) error {
+func (s *service) AllowRestore(ctx context.Context, name string) error {
 	server, err := s.frontend.findServer(name, false)
 	if err != nil {
 		return err
 	}
-	if _, isOwned := s.frontend.tokens.findOwner(server.id, name); isOwned {
+	err = s.run(ctx, func(t *task.Task) (err error) {
+		s.frontend.tokens.refreshProcesses(server.id)
+		server.restoreSaveID, err = s.frontend.tokens.registry.AllowRestore(t, server.id)
+		return err
+	})
+	if errors.As(err, new(*token.Refusal)) {
 		return admin.Errorf(admin.InUse, "volume %s is attached to a VM: stop that first", name)
+	} else if err != nil {
+		return err
 	}
-	server.allowsRestore.Store(true)
 	s.frontend.logger.Warn("an operator has allowed the restore of a VM without save IDs", "volume", name)
 	return nil
 }

@@ -233,6 +233,7 @@ func (f *frontend) RemoveExport(name string) error {
 			err := f.tokens.checkUnused(f.tokens.pair.GetVolumeID(name), name, server)
 			if err == nil && server != nil {
 				server.cancel()
+				f.tokens.endpoint.Unexport(server.id) // No client of the peer may get a token from now on.
 				f.tokens.registry.RemoveURIs(server.id)
 			}
 			return err

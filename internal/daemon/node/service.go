@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/transport"
 	"twindisk/internal/serve/attachment"
+	"twindisk/internal/serve/token"
 )
 
 // service implements admin.Service by running each call as a task on the control loop.
@@ -108,10 +110,10 @@ func (s *service) listMethods() admin.Service {
 			return volumes, nil
 		},
 		CreateVolume:    s.createVolume,
-		StartRollback:   bindCommand(s, p.StartRollback),
+		StartRollback:   repeatUntilPeerReports(bindCommand(s, p.StartRollback)),
 		FinishImport:    bindCommand(s, p.FinishImport),
 		ResizeVolume:    s.resizeVolume,
-		DeleteVolume:    bindCommand(s, p.DeleteVolume),
+		DeleteVolume:    repeatUntilPeerReports(bindCommand(s, p.DeleteVolume)),
 		SetVolumeLimits: bindCommand(s, p.SetVolumeLimits),
 		AttachVolume:    s.AttachVolume,
 		AllowRestore:    s.AllowRestore,
@@ -154,6 +156,19 @@ func (s *service) bindAction(body func(*task.Task) error) func(context.Context) 
 func bindCommand[A any](s *service, body func(*task.Task, A, admin.Operation) error) func(context.Context, A) error {
 	return func(ctx context.Context, argument A) error {
 		return s.runCommand(ctx, nil, func(t *task.Task, o admin.Operation) error { return body(t, argument, o) })
+	}
+}
+
+// repeatUntilPeerReports returns a command that outlasts the default takeover_timeout of a new primary without a peer.
+// Each attempt waits for detachGrace, and no lock is held between two.
+func repeatUntilPeerReports[A any](command func(context.Context, A) error) func(context.Context, A) error {
+	const reportTimeout = 5 * time.Second
+	return func(ctx context.Context, argument A) error {
+		for deadline := time.Now().Add(reportTimeout); ; {
+			if err := command(ctx, argument); !errors.Is(err, token.ErrPeerUsageUnknown) || time.Now().After(deadline) {
+				return err
+			}
+		}
 	}
 }
 

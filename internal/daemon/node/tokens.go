@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"slices"
 
 	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
@@ -168,15 +170,23 @@ func (k *tokens) findOwner(volumeID uint64, name string) (owner holder.Identity,
 	return owner, exists
 }
 
-// checkUnused runs on the control loop. server is nil for a volume without one, whose VM may outlast a daemon restart.
+// checkUnused fails with admin.InUse if a client of either node uses the volume, and with token.ErrPeerUsageUnknown if
+// one may. It runs on the control loop. server is nil for a volume without one, whose VM may outlast a daemon restart.
 func (k *tokens) checkUnused(id uint64, name string, server *volumeServer) error {
-	switch owner, isOwned := k.registry.FindOwner(name); {
-	case isOwned && (owner.Process.PID == 0 || attachment.Process(owner.Process).IsRunning()):
-		return admin.Errorf(admin.InUse, "volume %s is attached to the VM of process %d: stop it first", name, owner.Process.PID)
-	case server != nil && server.count > 0:
+	users := slices.DeleteFunc(k.registry.ListUsers(id), func(user holder.Identity) bool {
+		return user.Process.PID != 0 && !attachment.Process(user.Process).IsRunning()
+	})
+	switch {
+	case len(users) > 0 && users[0].Kind == holder.VM:
+		return admin.Errorf(admin.InUse, "volume %s is attached to the VM of process %d: stop it first", name, users[0].Process.PID)
+	case len(users) > 0 || server != nil && server.count > 0:
 		return admin.Errorf(admin.InUse, "volume %s is attached: stop its VM or its NBD clients first", name)
-	case k.endpoint.IsUsedByPeer(id):
-		return admin.Errorf(admin.InUse, "volume %s is attached to a client of the other node: stop that first", name)
+	}
+	switch err := k.endpoint.CheckUnusedByPeer(id); {
+	case errors.Is(err, token.ErrUsedByPeer):
+		return admin.Errorf(admin.InUse, "volume %s %w", name, err)
+	case err != nil:
+		return admin.Errorf(admin.Unavailable, "volume %s %w", name, err)
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"twindisk/internal/base/block"
@@ -24,6 +23,7 @@ import (
 	"twindisk/internal/serve/holder"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/throttle"
+	"twindisk/internal/serve/token"
 	"twindisk/internal/serve/vhostuser"
 	"twindisk/internal/serve/vmstate"
 )
@@ -70,8 +70,8 @@ type volumeServer struct {
 	tokens           *tokens
 	vms              *vmManager
 	vmState          *vmstate.Server
-	// allowsRestore means that the next client that asks for a token needs no save ID.
-	allowsRestore atomic.Bool
+	// restoreSaveID stands in for the save ID of the next client that asks for a token. Only the control loop may use it.
+	restoreSaveID token.SaveID
 	// device is what the front ends use. It counts their requests, and passes them through throttle.
 	device   *metrics.Meter
 	throttle *throttle.Device

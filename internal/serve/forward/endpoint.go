@@ -101,7 +101,7 @@ func (e *Endpoint) AddVolume(id uint64, scheduler *task.Scheduler) (*Router, *to
 
 // RemoveVolume unexports and forgets a volume whose Router has no requests.
 func (e *Endpoint) RemoveVolume(id uint64) {
-	e.arbiter.RemoveVolume(id)
+	e.Unexport(id)
 	delete(e.routers, id)
 	l := e.getLane(id)
 	l.Post(func() { delete(l.server.volumes, id) })
@@ -142,8 +142,11 @@ func (e *Endpoint) Announce(announcement any) error {
 	return err
 }
 
-// IsUsedByPeer reports that this node is the primary, and that a client of the other node may have the volume with id.
-func (e *Endpoint) IsUsedByPeer(id uint64) bool { return e.arbiter.IsUsedByPeer(id) }
+// CheckUnusedByPeer is that of token.Arbiter.
+func (e *Endpoint) CheckUnusedByPeer(id uint64) error { return e.arbiter.CheckUnusedByPeer(id) }
+
+// Unexport fails all further calls and requests for the volume with id, until SetExports lists it again.
+func (e *Endpoint) Unexport(id uint64) { e.arbiter.RemoveVolume(id) }
 
 // Demote ends this node's promotion, if it has one. It does not wait for the started requests.
 func (e *Endpoint) Demote(t *task.Task) {

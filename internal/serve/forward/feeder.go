@@ -47,7 +47,7 @@ func (f *feeder) startQueued() {
 			f.failFirst(block.ErrNotPrimary)
 		case device == nil:
 			f.failFirst(block.ErrUnavailable)
-		case op.Op != block.OpFlush && op.Offset+op.Length > device.Size():
+		case !op.fitsInto(device):
 			f.failFirst(block.ErrIO)
 		case op.connection != f.connection && f.startedCount > 0 && !faultpoint.IsActive("overtake-earlier-connection"):
 			return

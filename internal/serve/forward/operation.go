@@ -54,6 +54,11 @@ func (op *operation) bindCallbacks() {
 	}
 }
 
+// fitsInto is false for a client that knows a larger size, which a forced promotion has undone.
+func (op *operation) fitsInto(device block.Device) bool {
+	return op.Op == block.OpFlush || op.Offset+op.Length <= device.Size()
+}
+
 // admitTo reports whether device has admitted the operation at once.
 func (op *operation) admitTo(device block.Device) bool {
 	op.device, op.stage = device, awaitingAdmission

@@ -106,7 +106,7 @@ func (r *Router) newOperation(request *block.Request) *operation {
 
 func (r *Router) admitRequest(request *block.Request) bool {
 	op := r.newOperation(request)
-	if device := r.gate.GetDevice(); device != nil && r.isLocal {
+	if device := r.gate.GetDevice(); device != nil && r.isLocal && op.fitsInto(device) {
 		isAdmitted := op.admitTo(device)
 		request.Data = op.Data
 		return isAdmitted

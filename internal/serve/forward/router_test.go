@@ -66,8 +66,8 @@ func TestFlagsAndErrorsAreForwarded(t *testing.T) {
 func TestRequestOutsideTheExportsFails(t *testing.T) {
 	a, b := newPair(t)
 	a.promote(a.devices[0])
-	require.Equal(t, block.ErrIO, receive(t, b.submit(0, newRequest(block.OpWrite, volumeSize-1, 2), 0)).err)
 	for _, n := range []*testNode{a, b} {
+		require.Equal(t, block.ErrIO, receive(t, n.submit(0, newRequest(block.OpWrite, volumeSize-1, 2), 0)).err)
 		require.Equal(t, block.ErrUnavailable, receive(t, n.submit(1, newRequest(block.OpRead, 0, 1), 0)).err)
 	}
 	a.runTask(func(*task.Task) { a.RemoveVolume(1) })

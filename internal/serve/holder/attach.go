@@ -45,17 +45,18 @@ type Target struct {
 	Access   Access
 	// IsExclusive means that a tool needs the volume for itself, as any VM and any vhost-user client does.
 	IsExclusive bool
-	// IsRestoreAllowed admits a restored VM that has no save ID for this volume.
-	IsRestoreAllowed bool
+	// RestoreSaveID, unless it is zero, is a result of AllowRestore. It serves a restored VM that has no save ID.
+	RestoreSaveID token.SaveID
 	// URI, unless it is zero, is a result of CreateURI. It only admits a VM, which then gets a token of its own.
 	URI block.Token
 }
 
 func (r *Registry) newGrant(c *client, target Target) *grant {
+	isRestoreAllowed := !target.RestoreSaveID.IsZero()
 	return &grant{
-		Grant: token.Grant{VolumeID: target.VolumeID, Token: r.drawID()}, Name: target.Name,
+		Grant: token.Grant{VolumeID: target.VolumeID, Token: r.drawID(), SaveID: target.RestoreSaveID}, Name: target.Name,
 		UsesNBD: target.Access.UsesNBD(), IsExclusive: target.IsExclusive || c.Kind == VM || !target.Access.UsesNBD(),
-		IsRestoreAllowed: target.IsRestoreAllowed, AcceptsAnyIndex: target.IsRestoreAllowed,
+		IsRestoreAllowed: isRestoreAllowed, AcceptsAnyIndex: isRestoreAllowed,
 		disconnectedAt: r.options.Scheduler.Now(),
 	}
 }
@@ -226,6 +227,9 @@ func (r *Registry) acquireToken(t *task.Task, c *client, g *grant) error {
 	}
 	granted, err := r.callPrimary(t, c, op, []token.Grant{g.Grant})
 	if err == nil && g.State == state {
+		if g.IsRestoreAllowed && g.SaveID != granted[0].SaveID { // A write has ended the permission.
+			g.IsRestoreAllowed, g.AcceptsAnyIndex = false, false
+		}
 		g.Token, g.SaveID = granted[0].Token, granted[0].SaveID
 		r.holdGrants(c, g)
 	}

@@ -7,6 +7,7 @@
 //	import.go      the clients of release 0.4.0
 //	transfer.go    saves, loads and claims
 //	session.go     a connection's block.Device, which adds the token to each request
+//	usage.go       which volumes must not be deleted or rolled back
 //	record.go      the run directory
 //	vm_list.go     which VMs must not be restarted
 //	supervisor.go  heartbeats; suspends, resumes, kills and restarts VMs
@@ -99,7 +100,7 @@ type grant struct {
 	Stamp block.Token `json:"stamp,omitzero"`
 	// DetachID is the save ID that a detached grant proposes.
 	DetachID token.SaveID `json:"detach_id,omitzero"`
-	// IsRestoreAllowed lets a standby grant start without a Load.
+	// IsRestoreAllowed lets a standby grant claim by its SaveID without a Load.
 	IsRestoreAllowed bool `json:"is_restore_allowed,omitzero"`
 	// StopIndexes has the positions of the first vhost-user queues at their latest stop. A queue that starts at any
 	// other than that or 0 has been restored, which only AcceptsAnyIndex permits.

@@ -63,7 +63,9 @@ type Registry struct {
 	options Options
 	region  region
 	clients []*client
-	vms     vmList
+	// sessionCounts counts the open sessions by volume ID, including those of readers that are not in clients.
+	sessionCounts map[uint64]int
+	vms           vmList
 	// changed is notified when an imported grant leaves that state.
 	changed task.Condition
 }
@@ -79,6 +81,7 @@ func Open(options Options) (*Registry, error) {
 		return nil, fmt.Errorf("the run directory's file %s is damaged: %w", regionName, err)
 	}
 	r := &Registry{options: options, region: mapped, clients: stored.Clients, vms: newVMList(stored.SupersededVMs)}
+	r.sessionCounts = map[uint64]int{}
 	r.clients = slices.DeleteFunc(r.clients, func(c *client) bool { return c.Kind == PlainTool })
 	for _, c := range r.clients {
 		c.Grants = slices.DeleteFunc(c.Grants, func(g *grant) bool { return g.State == opening })
@@ -249,6 +252,7 @@ func (r *Registry) buildReport() (report token.Report) {
 			}
 		}
 	}
+	report.UsedVolumeIDs = r.listUsedVolumes()
 	r.vms.fillReport(&report, vmNames)
 	return report
 }

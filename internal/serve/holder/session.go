@@ -28,6 +28,7 @@ type Session struct {
 func (r *Registry) newSession(c *client, g *grant, target Target) *Session {
 	s := &Session{registry: r, client: c, grant: g, access: target.Access}
 	g.sessions = append(g.sessions, s)
+	r.sessionCounts[g.VolumeID]++
 	if g.HasRunningQueue { // QEMU then derives each position from guest memory.
 		g.AcceptsAnyIndex = true
 	}
@@ -132,6 +133,9 @@ func (s *Session) RecordQueuesStopped(positions []uint16) {
 func (s *Session) Close(hasDetached bool) {
 	r, c, g := s.registry, s.client, s.grant
 	g.sessions = slices.DeleteFunc(g.sessions, func(other *Session) bool { return other == s })
+	if r.sessionCounts[g.VolumeID]--; r.sessionCounts[g.VolumeID] == 0 {
+		delete(r.sessionCounts, g.VolumeID)
+	}
 	g.disconnectedAt = r.options.Scheduler.Now()
 	if hasDetached && c.hasProcess() && g.OpenCount > 0 {
 		g.OpenCount--

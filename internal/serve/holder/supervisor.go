@@ -140,15 +140,18 @@ func (s *Supervisor) applyVerdicts(reply token.Reply, reported []reportedState) 
 		// A source that has migrated is left to its manager. But one that was suspended may be running again.
 		case isLost && (g.State != saved || !s.registry.HasLease()):
 			s.registry.loseGrant(c, g, errSuperseded)
-		case g.State == loaded && g == c.Grants[0] && areUnopposed(c.Grants, reply.Unopposed):
+		case g.State == loaded && c.mayClaimAt(g, reply.Unopposed):
 			// An idle guest on NBD would leave its volumes without an attachment for any time.
 			s.options.Scheduler.Go(func(t *task.Task) { _ = s.registry.Claim(t, c.Process) })
 		}
 	}
 }
 
-func areUnopposed(grants []*grant, unopposed []block.Token) bool {
-	return !slices.ContainsFunc(grants, func(g *grant) bool { return !slices.Contains(unopposed, g.Token) })
+// mayClaimAt reports that unopposed has all loaded grants of c, and that first is the first of them.
+func (c *client) mayClaimAt(first *grant, unopposed []block.Token) bool {
+	grants := c.listGrants(loaded)
+	isOpposed := func(g *grant) bool { return !slices.Contains(unopposed, g.Token) }
+	return first == grants[0] && !slices.ContainsFunc(grants, isOpposed)
 }
 
 func (s *Supervisor) supersedeVMs(peerVMs []string) {

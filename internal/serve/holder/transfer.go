@@ -188,7 +188,7 @@ func (r *Registry) Claim(t *task.Task, process Process) error {
 
 // claimVolumes needs the client's callLock.
 func (r *Registry) claimVolumes(t *task.Task, c *client) error {
-	if err := r.openUnloadedGrants(t, c); err != nil {
+	if err := r.loadAllowedGrants(c); err != nil {
 		return err
 	}
 	for !c.isLostVM() {
@@ -220,23 +220,38 @@ func (r *Registry) claimVolumes(t *task.Task, c *client) error {
 	return block.ErrFenced
 }
 
-// openUnloadedGrants serves an incoming VM that starts without a Load, if an operator has allowed that for all its volumes.
-func (r *Registry) openUnloadedGrants(t *task.Task, c *client) (err error) {
+// loadAllowedGrants serves an incoming VM that starts without a Load, if an operator has allowed that for all its volumes.
+func (r *Registry) loadAllowedGrants(c *client) error {
 	unloaded := c.listGrants(standby)
+	if len(unloaded) == 0 {
+		return nil
+	}
+	c.IsIncoming = false
 	if slices.ContainsFunc(unloaded, func(g *grant) bool { return !g.IsRestoreAllowed }) {
-		err = ErrNotLoaded
+		r.loseGrant(c, unloaded[0], ErrNotLoaded)
+		return ErrNotLoaded
 	}
-	for _, g := range unloaded {
-		if c.IsIncoming = false; err == nil {
-			g.isOpening = true
-			err = r.openGrant(t, c, g)
-			g.isOpening = false
-			r.storeRecord()
-		}
-		if err != nil {
-			r.loseGrant(c, g, err)
-			return err
-		}
-	}
+	setStates(unloaded, loaded)
+	r.storeRecord()
 	return nil
+}
+
+// AllowRestore returns the save ID of the present content of a volume that no VM holds. Any write ends that ID.
+func (r *Registry) AllowRestore(t *task.Task, volumeID uint64) (token.SaveID, error) {
+	proposal := token.Grant{VolumeID: volumeID, Token: r.drawID(), SaveID: r.drawID()}
+	stored, err := r.callPrimary(t, &client{}, token.AllowRestore, []token.Grant{proposal})
+	if err != nil {
+		return token.SaveID{}, err
+	}
+	return stored[0].SaveID, nil
+}
+
+// CheckRestore fails unless a VM without a Load could now claim the volume of target.
+func (r *Registry) CheckRestore(t *task.Task, target Target) error {
+	if target.RestoreSaveID.IsZero() {
+		return ErrNotLoaded
+	}
+	proof := token.Grant{VolumeID: target.VolumeID, Token: r.drawID(), SaveID: target.RestoreSaveID}
+	_, err := r.callPrimary(t, &client{}, token.Load, []token.Grant{proof})
+	return err
 }

@@ -18,8 +18,15 @@ import (
 // tickInterval separates the checks for a silent peer, and the attempts to end an attachment.
 const tickInterval = 100 * time.Millisecond
 
-// ErrInvalidCall reports a Call that no correct node sends.
-var ErrInvalidCall = errors.New("invalid attachment call")
+var (
+	// ErrInvalidCall reports a Call that no correct node sends.
+	ErrInvalidCall = errors.New("invalid attachment call")
+	// ErrUsedByPeer follows the name of a volume.
+	ErrUsedByPeer = errors.New("is attached to a client of the other node: stop that first")
+	// ErrPeerUsageUnknown does too. It lasts until the peer's first report of a promotion, or its TakeoverTimeout.
+	ErrPeerUsageUnknown = errors.New("may be attached to a client of the other node, which has yet to report its clients: " +
+		"repeat the command after takeover_timeout")
+)
 
 // Options configures an Arbiter. Its functions run on the loop of Scheduler.
 type Options struct {
@@ -121,17 +128,22 @@ func (a *Arbiter) listVolumes() []*volume {
 // the primary, because such a peer lets its VMs run without calling this node.
 func (a *Arbiter) RecordPeerContact() { a.peerSilence, a.lastTick = 0, a.options.Scheduler.Now() }
 
-// IsUsedByPeer reports that a client of the other node may hold the volume with id. The attachment of a volume that is
-// not exported is unknown, so the peer's report decides, and until its first one any client may.
-func (a *Arbiter) IsUsedByPeer(id uint64) bool {
-	v := a.volumes[id]
-	if v == nil {
-		reported := a.reports[a.options.Self.Peer()].grantsByVolume
-		isHeld := slices.ContainsFunc(reported[id], func(grant ReportedGrant) bool { return grant.Usage != Detached && grant.Usage != Idle })
-		return a.volumes != nil && !a.doClientsFollowRole() && (reported == nil || isHeld)
+// CheckUnusedByPeer returns nil if no client of the other node uses the volume with id, and else ErrUsedByPeer or
+// ErrPeerUsageUnknown.
+func (a *Arbiter) CheckUnusedByPeer(id uint64) error {
+	peer := a.options.Self.Peer()
+	switch v, report := a.volumes[id], &a.reports[peer]; {
+	case a.doClientsFollowRole():
+		return nil
+	case slices.Contains(report.UsedVolumeIDs, id):
+		return ErrUsedByPeer
+	case report.grantsByVolume != nil:
+		return nil
+	case v != nil && v.attachment.Holder != NoHolder && v.attachment.Node == peer:
+		return ErrUsedByPeer
+	default:
+		return ErrPeerUsageUnknown
 	}
-	current := a.getAttachment(v, OpenTool, a.options.Self)
-	return current.Holder != NoHolder && current.Node != a.options.Self
 }
 
 func (a *Arbiter) doClientsFollowRole() bool {
@@ -197,7 +209,7 @@ func (a *Arbiter) mayHolderBeGone(caller block.NodeID, refusal *Refusal) bool {
 }
 
 func (a *Arbiter) findVolumes(call Call) ([]*volume, error) {
-	if !slices.Contains([]Op{OpenVM, OpenTool, OpenURI, Save, Load, Claim}, call.Op) {
+	if !slices.Contains([]Op{OpenVM, OpenTool, OpenURI, Save, AllowRestore, Load, Claim}, call.Op) {
 		return nil, fmt.Errorf("%w: unknown op %.40q", ErrInvalidCall, call.Op)
 	}
 	volumes := make([]*volume, 0, len(call.Grants))
@@ -206,7 +218,7 @@ func (a *Arbiter) findVolumes(call Call) ([]*volume, error) {
 		switch {
 		case v == nil:
 			return nil, fmt.Errorf("volume %016x: %w", grant.VolumeID, block.ErrUnavailable)
-		case grant.Token.IsZero() || call.Op == Save && grant.SaveID.IsZero() || slices.Contains(volumes, v):
+		case grant.Token.IsZero() || call.Op.proposesSaveID() && grant.SaveID.IsZero() || slices.Contains(volumes, v):
 			return nil, fmt.Errorf("%w: volume %016x is repeated, or lacks a token or a save ID", ErrInvalidCall, v.ID)
 		}
 		volumes = append(volumes, v)
@@ -245,7 +257,7 @@ func (a *Arbiter) changeAttachments(
 	if refusal != nil {
 		return Reply{Refusal: refusal}, nil
 	}
-	if err := storeDecisions(t, volumes, decided, call.Op == Save); err != nil {
+	if err := storeDecisions(t, volumes, decided, call.Op.proposesSaveID()); err != nil {
 		return Reply{}, err
 	}
 	return buildReply(volumes), nil

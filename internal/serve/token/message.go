@@ -24,6 +24,8 @@ const (
 	OpenURI Op = "open-uri"
 	// Save flushes the volumes, gives each the proposed save ID unless it has one, and offers the attachments.
 	Save Op = "save"
+	// AllowRestore is Save for a volume that no VM holds. It leaves the attachment as it is.
+	AllowRestore Op = "allow-restore"
 	// Load tells whether a claim would succeed now, and changes nothing.
 	Load Op = "load"
 	// Claim takes the volumes for a VM that has their save IDs.
@@ -31,6 +33,8 @@ const (
 	// RunCommand has no report and no grants, and is not repeated. It passes Call.Command to Options.RunCommand.
 	RunCommand Op = "run-command"
 )
+
+func (op Op) proposesSaveID() bool { return op == Save || op == AllowRestore }
 
 // Grant is one client's part in one volume.
 type Grant struct {
@@ -72,6 +76,8 @@ type ReportedGrant struct {
 // Report describes all clients and VMs of a node. An attachment that its node's report lacks has ended.
 type Report struct {
 	Grants []ReportedGrant `json:"grants,omitzero"`
+	// UsedVolumeIDs lists each volume that a client has open or may reconnect to, with or without a token.
+	UsedVolumeIDs []uint64 `json:"used_volume_ids,omitzero"`
 	// HasCheckedVMs is false until the node has first listed its VMs. No VM is restarted before that.
 	HasCheckedVMs bool `json:"has_checked_vms,omitzero"`
 	// AbsentVMs are defined on the node, and could be started there.

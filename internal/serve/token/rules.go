@@ -40,6 +40,8 @@ func (a Attachment) decide(op Op, node block.NodeID, grant Grant) (Attachment, R
 	switch op {
 	case Save:
 		return a.decideSave(grant)
+	case AllowRestore:
+		return a.decideRestorePermission(grant)
 	case Load, Claim:
 		return a.decideClaim(op, node, grant)
 	default:
@@ -72,6 +74,14 @@ func (a Attachment) decideSave(grant Grant) (Attachment, Reason) {
 		a.SaveID = grant.SaveID
 	}
 	a.Holder = SavedVM
+	return a, ""
+}
+
+func (a Attachment) decideRestorePermission(grant Grant) (Attachment, Reason) {
+	if a.isHeldByVM() {
+		return a, AttachedToVM
+	}
+	a.SaveID = cmp.Or(a.SaveID, grant.SaveID)
 	return a, ""
 }
 
