@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -187,7 +188,9 @@ func (c *Client) putValue(key string, value any) error {
 
 func (c *Client) put(operation clientv3.Op) error {
 	if !c.lastPutSucceeded.Load() {
-		if _, err := c.read(clientv3.OpGet(c.prefix + registeredKey)); err != nil {
+		if _, err := c.read(func(ctx context.Context, target *member) (clientv3.OpResponse, error) {
+			return target.execute(ctx, clientv3.OpGet(c.prefix+registeredKey))
+		}); err != nil {
 			return err
 		}
 	}
@@ -196,9 +199,10 @@ func (c *Client) put(operation clientv3.Op) error {
 	return err
 }
 
-func (c *Client) read(operation clientv3.Op) (response clientv3.OpResponse, err error) {
+// read runs call, a linearizable read, on one member after another until it succeeds.
+func (c *Client) read(call func(context.Context, *member) (clientv3.OpResponse, error)) (response clientv3.OpResponse, err error) {
 	err = c.readTimer.run(func(ctx context.Context) error {
-		response, err = c.pool.read(ctx, operation)
+		response, err = callAnyMember(ctx, c.pool, call)
 		return err
 	})
 	if err == nil && c.readTimer.isSlow.Load() {
@@ -224,7 +228,17 @@ func (c *Client) listSnapshotReads() []clientv3.Op {
 
 func (c *Client) readSnapshot() (storedSnapshot, error) {
 	c.latest.Store(nil)
-	response, err := c.read(clientv3.OpTxn(nil, c.listSnapshotReads(), nil))
+	response, err := c.read(func(ctx context.Context, target *member) (clientv3.OpResponse, error) {
+		response, err := target.execute(ctx, clientv3.OpTxn(nil, c.listSnapshotReads(), nil))
+		if err != nil {
+			return response, err
+		}
+		_, err = c.decodeKeys(response.Txn()) // Another member may have intact values.
+		if wasInvalid := target.hasInvalidValue.Swap(err != nil); err != nil && !wasInvalid {
+			slog.Warn("a witness member has an invalid value: replace that member", "member", target.address, "error", err)
+		}
+		return response, target.wrapError(err)
+	})
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
 		err = fmt.Errorf("the pair is removed (see `twindisk fleet register`), or tls.certificate is not the pair's: %w", err)
 	}
@@ -234,8 +248,7 @@ func (c *Client) readSnapshot() (storedSnapshot, error) {
 	return c.decodeSnapshot(response.Txn())
 }
 
-// decodeSnapshot also stores a valid result as the latest.
-func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot, error) {
+func (c *Client) decodeKeys(response *clientv3.TxnResponse) (storedSnapshot, error) {
 	stored := storedSnapshot{values: map[string][]byte{}}
 	for _, result := range response.Responses {
 		for _, entry := range result.GetResponseRange().GetKvs() {
@@ -247,6 +260,15 @@ func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot,
 				return storedSnapshot{}, err
 			}
 		}
+	}
+	return stored, nil
+}
+
+// decodeSnapshot also stores a valid result as the latest.
+func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot, error) {
+	stored, err := c.decodeKeys(response)
+	if err != nil {
+		return storedSnapshot{}, err
 	}
 	if stored.Incarnation == "" {
 		return storedSnapshot{}, errNoIncarnation
@@ -276,6 +298,9 @@ func (c *Client) decodeKey(snapshot *membership.Snapshot, key string, value []by
 		snapshot.ServingReports[block.NodeA] = decodeServingReport(value)
 	case formatStatusKey(block.NodeB):
 		snapshot.ServingReports[block.NodeB] = decodeServingReport(value)
+	case confirmationKey, restoreKey:
+	default: // A record whose key is damaged must not count as missing.
+		err = fmt.Errorf("the witness has the unknown key %q", key)
 	}
 	return err
 }

@@ -71,7 +71,7 @@ func (o *Operator) ListPairs(ctx context.Context) ([]PairEntry, error) {
 			entries = append(entries, PairEntry{Pair: pair})
 		}
 		entry := &entries[len(entries)-1]
-		entry.Err = errors.Join(entry.Err, entry.decodeKey(key, stored.Value))
+		entry.Err = errors.Join(entry.Err, o.pool.getPreferred().wrapError(entry.decodeKey(key, stored.Value)))
 	}
 	removals := DecodeRemovals(response.Txn().Responses[1].GetResponseRange().GetKvs())
 	return slices.DeleteFunc(entries, func(entry PairEntry) bool { return removals.IsRemoved(entry.Pair) }), nil

@@ -41,6 +41,8 @@ type member struct {
 	kv         clientv3.KV
 	// socket is the latest one that gRPC has dialed.
 	socket atomic.Pointer[net.Conn]
+	// hasInvalidValue means that its latest snapshot could not be decoded.
+	hasInvalidValue atomic.Bool
 }
 
 func (m *member) dialSocket(ctx context.Context, _ string) (net.Conn, error) {

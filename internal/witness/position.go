@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strings"
@@ -68,7 +69,7 @@ func (r PositionRequest) BuildTransaction(pair string) (*pb.TxnRequest, error) {
 	}
 	prefix := formatPairPrefix(pair)
 	key := []byte(prefix + positionKey)
-	value := fmt.Appendf(nil, positionFormat, position.Term, position.Batch, position.RunID, position.Disk)
+	value := appendPositionChecksum(formatPosition(position))
 	// The comparison of a missing key fails, so the put is in the branch for a failure.
 	raise := &pb.TxnRequest{
 		Compare: []*pb.Compare{compareValue(key, pb.Compare_GREATER, value)},
@@ -90,8 +91,21 @@ func compareValue(key []byte, result pb.Compare_CompareResult, value []byte) *pb
 	return &pb.Compare{Key: key, Target: pb.Compare_VALUE, Result: result, TargetUnion: &pb.Compare_Value{Value: value}}
 }
 
+func formatPosition(position membership.LogPosition) []byte {
+	return fmt.Appendf(nil, positionFormat, position.Term, position.Batch, position.RunID, position.Disk)
+}
+
+// appendPositionChecksum adds two fields, so that one damaged separator cannot make them a part of the disk.
+func appendPositionChecksum(content []byte) []byte {
+	return fmt.Appendf(content, " crc32c %s", computeChecksum(valueVersion, content))
+}
+
+// decodePosition accepts a value without a checksum, as a member before 0.6.0 stores it.
 func decodePosition(key string, value []byte) (position membership.LogPosition, err error) {
 	_, err = fmt.Sscanf(string(value), positionFormat, &position.Term, &position.Batch, &position.RunID, &position.Disk)
+	if content := formatPosition(position); err == nil && !bytes.Equal(value, content) && !bytes.Equal(value, appendPositionChecksum(content)) {
+		err = errChecksumMismatch
+	}
 	if err != nil {
 		return membership.LogPosition{}, fmt.Errorf("witness key %q holds no position of version 1: %w", key, err)
 	}

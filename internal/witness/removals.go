@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -75,7 +76,7 @@ func LoadRemovals(path string) (Removals, error) {
 
 // Store replaces the file at path atomically.
 func (r Removals) Store(path string) error {
-	content, err := encodeValue(r)
+	content, err := json.Marshal(map[string]any{"version": valueVersion, "value": r}) // A checksum would not outlast an editor.
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(path), 0o750)
 	}
@@ -83,5 +84,5 @@ func (r Removals) Store(path string) error {
 		return err
 	}
 	// A member and an operator on one host share the file, and are different users.
-	return renameio.WriteFile(path, []byte(content+"\n"), 0o644, renameio.IgnoreUmask(), renameio.WithTempDir(filepath.Dir(path)))
+	return renameio.WriteFile(path, append(content, '\n'), 0o644, renameio.IgnoreUmask(), renameio.WithTempDir(filepath.Dir(path)))
 }

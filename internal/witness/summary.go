@@ -86,10 +86,12 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 
 // decodeServingReport returns an element of membership.Snapshot.ServingReports. It reads a Summary of any version.
 func decodeServingReport(encoded []byte) int64 {
-	var stored envelope[struct {
-		Time    time.Time `json:"time"`
-		Serving bool      `json:"serving"`
-	}]
+	var stored struct {
+		Value struct {
+			Time    time.Time `json:"time"`
+			Serving bool      `json:"serving"`
+		} `json:"value"`
+	}
 	if json.Unmarshal(encoded, &stored) != nil || !stored.Value.Serving {
 		return 0
 	}

@@ -121,6 +121,8 @@ func assessPair(entry witness.PairEntry, now time.Time) Pair {
 	switch {
 	case slices.ContainsFunc(current, func(summary *witness.Summary) bool { return summary.State == admin.Resyncing }):
 		pair.addProblem(Resyncing, "a resync is running")
+	case entry.Record.Term == 0 && entry.Err != nil:
+		pair.addProblem(Degraded, "the record is unknown")
 	case entry.Record.Term == 0:
 		pair.addProblem(Degraded, "the witness has no record")
 	case entry.Record.Degraded:

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"twindisk/internal/witness"
 )
@@ -39,20 +40,23 @@ func (q *quota) admitRequest(pair string, request any, now time.Time) error {
 	case *pb.RangeRequest:
 		return nil
 	case *pb.PutRequest:
-		return q.admitPut(pair, request, now)
+		return q.admitPut(pair, request, proto.Size(request), now)
 	case *pb.TxnRequest:
 		return q.admitTransaction(pair, request, now)
 	}
 	return errDenied
 }
 
+// admitTransaction charges the first put for the whole transaction, all of which enters the Raft log.
 func (q *quota) admitTransaction(pair string, transaction *pb.TxnRequest, now time.Time) error {
+	unchargedBytes := proto.Size(transaction)
 	for _, branch := range [][]*pb.RequestOp{transaction.Success, transaction.Failure} {
 		for _, operation := range branch {
 			if put := operation.GetRequestPut(); put != nil {
-				if err := q.admitPut(pair, put, now); err != nil {
+				if err := q.admitPut(pair, put, max(unchargedBytes, proto.Size(put)), now); err != nil {
 					return err
 				}
+				unchargedBytes = 0
 			} else if operation.GetRequestRange() == nil {
 				return errDenied
 			}
@@ -61,7 +65,7 @@ func (q *quota) admitTransaction(pair string, transaction *pb.TxnRequest, now ti
 	return nil
 }
 
-func (q *quota) admitPut(pair string, put *pb.PutRequest, now time.Time) error {
+func (q *quota) admitPut(pair string, put *pb.PutRequest, sizeBytes int, now time.Time) error {
 	key := string(put.Key)
 	// IgnoreValue would store the previous value again, free of charge.
 	if !witness.IsNodeKey(pair, key) || put.IgnoreValue {
@@ -72,7 +76,7 @@ func (q *quota) admitPut(pair string, put *pb.PutRequest, now time.Time) error {
 	if !isKnown {
 		limiter, _ = q.limiters.LoadOrStore(account, rate.NewLimiter(quotaBytesPerSecond, quotaBurstBytes))
 	}
-	if !limiter.(*rate.Limiter).AllowN(now, len(put.Key)+len(put.Value)+revisionOverheadBytes) {
+	if !limiter.(*rate.Limiter).AllowN(now, sizeBytes+revisionOverheadBytes) {
 		return status.Errorf(codes.ResourceExhausted, "pair %q writes more than its quota of %d bytes per second", pair, quotaBytesPerSecond)
 	}
 	return nil

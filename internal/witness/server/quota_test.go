@@ -46,3 +46,11 @@ func TestQuotaRefusesWhatNoNodeSends(t *testing.T) {
 		require.Equal(t, codes.PermissionDenied, status.Code(new(quota).admitRequest("pair1", request, time.Time{})), name)
 	}
 }
+
+func TestQuotaCountsComparisons(t *testing.T) {
+	var q quota
+	transaction := wrapInTransaction(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: newPut("pair1", "state/lease", 1)}})
+	transaction.Compare = []*pb.Compare{{TargetUnion: &pb.Compare_Value{Value: make([]byte, quotaBurstBytes*2/3)}}}
+	require.NoError(t, q.admitRequest("pair1", transaction, time.Unix(1, 0)))
+	require.Equal(t, codes.ResourceExhausted, status.Code(q.admitRequest("pair1", transaction, time.Unix(1, 0))))
+}
