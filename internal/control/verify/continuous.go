@@ -15,8 +15,8 @@ import (
 const (
 	// windowDuration is how much of a cycle is planned at a time, after which the cursor moves.
 	windowDuration = 2 * time.Second
-	// rateWindowDuration replaces it when verify runs at a fixed read rate. It is long, because holes take no time.
-	rateWindowDuration = 10 * time.Minute
+	// maxHoleDoublings bounds the growth of the windows at a fixed read rate, at which holes take no time.
+	maxHoleDoublings = 8
 	// maxWindowDoublings bounds the growth of the windows of a volume in which nothing can be verified.
 	maxWindowDoublings = 20
 	// resyncPriorityTime is how long the cycle waits for a resync. One that cannot finish must not stop the other volumes' verify.
@@ -28,6 +28,8 @@ type cycle struct {
 	cursor metadata.VerifyCursor
 	// failedWindowCount counts the consecutive windows of the cursor's volume that were wholly unverifiable.
 	failedWindowCount int
+	// holeDoublings counts the consecutive windows that had little to read. An interruption resets it, so that the next window ends.
+	holeDoublings int
 }
 
 // continuous is continuous verify.
@@ -85,6 +87,7 @@ func (c *continuous) verifyWindow(t *task.Task, connection *peer.Connection, vol
 		failedBlockCount, err = c.comparer.compareOrReport(t, comparison{volume: volume, connection: connection, spec: spec, total: statistics})
 		c.deferredTime += time.Duration(statistics.DeferredTime.Load())
 		if c.readBytes += statistics.ReadBytes.Load(); err != nil {
+			current.holeDoublings = 0
 			return windowDuration
 		}
 	}
@@ -98,6 +101,9 @@ func (c *continuous) verifyWindow(t *task.Task, connection *peer.Connection, vol
 		cursor.VolumeID, cursor.Block, current.failedWindowCount = volume.ID+1, 0, 0
 	}
 	duration := getWindowDuration(spec, statistics.ReadBytes.Load())
+	if current.holeDoublings = min(current.holeDoublings+1, maxHoleDoublings); duration >= windowDuration/2 {
+		current.holeDoublings = 0
+	}
 	c.deferredTime = max(c.deferredTime-time.Duration(deferralRefillShare*float64(duration)), 0)
 	return duration
 }
@@ -106,7 +112,7 @@ func (c *continuous) verifyWindow(t *task.Task, connection *peer.Connection, vol
 func (c *continuous) planWindow(volumes volumeList, current cycle, now time.Time) scan.Spec {
 	cursor := current.cursor
 	spec := scan.Spec{Job: replication.Job{Seed: uint64(cursor.CycleStart.UnixNano())}, ReadRate: float64(c.Rate)}
-	windowSize := max(int64(spec.ReadRate*rateWindowDuration.Seconds()), block.MaxChunkSize)
+	windowSize := max(int64(spec.ReadRate*windowDuration.Seconds()), block.MaxChunkSize) << current.holeDoublings
 	if c.Rate == 0 {
 		plan := cyclePlan{length: getPlannedCycle(c.Period), totalBytes: volumes.getTotalBytes()}
 		lateness := plan.getLateness(now.Sub(cursor.CycleStart), volumes.getPosition(cursor))

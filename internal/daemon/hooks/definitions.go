@@ -1,6 +1,8 @@
 package hooks
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +28,9 @@ const (
 	// defineEvent runs no hook. Its input is a list of admin.VMDefinition.
 	defineEvent        = "define"
 	generatedDirectory = "generated"
-	maxTemplateBytes   = 256 << 10
+	// sourceDirectory has the definition from which each generated file stems, under the same name.
+	sourceDirectory  = "generated-from"
+	maxTemplateBytes = 256 << 10
 )
 
 var placeholderPattern = regexp.MustCompile(`\{\{\w+\}\}`)
@@ -61,34 +65,41 @@ func RenderDefinition(cfg *config.Node, definition admin.VMDefinition) (string, 
 	return strings.NewReplacer(replacements...).Replace(string(template)), nil
 }
 
-// installDefinitions keeps the earlier file of a definition that fails, so that its VM can still start.
+// installDefinitions keeps the earlier file of an unchanged definition that fails, so that its VM can still start.
 func installDefinitions(cfg *config.Node, input []byte) (err error) {
 	var definitions []admin.VMDefinition
 	if err := json.Unmarshal(input, &definitions); err != nil || len(definitions) > admin.MaxVMDefinitionCount {
 		return errors.Join(fmt.Errorf("expected a list of at most %d definitions", admin.MaxVMDefinitionCount), err)
 	}
-	var fileNames []string
+	if cfg.VMDirectory != "" {
+		if err := removeStaleFiles(cfg.VMDirectory, definitions); err != nil {
+			return err
+		}
+	}
 	for _, definition := range definitions {
-		fileName := definition.Name + filepath.Ext(definition.Template)
 		text, renderErr := RenderDefinition(cfg, definition)
-		if fileNames = append(fileNames, fileName); renderErr == nil {
-			renderErr = writeDefinition(cfg.VMDirectory, fileName, text)
+		if renderErr == nil {
+			renderErr = writeDefinition(cfg.VMDirectory, definition, text)
 		}
-		if err == nil {
-			err = renderErr
-		}
+		err = cmp.Or(err, renderErr)
 	}
-	if cfg.VMDirectory == "" {
-		return err
-	}
-	entries, _ := os.ReadDir(filepath.Join(cfg.VMDirectory, generatedDirectory)) // It exists from the first definition.
+	return err
+}
+
+// removeStaleFiles removes each generated file that does not stem from one of definitions. An earlier VM of the same name has other volumes.
+func removeStaleFiles(directory string, definitions []admin.VMDefinition) (err error) {
+	entries, _ := os.ReadDir(filepath.Join(directory, generatedDirectory)) // It exists from the first definition.
 	for _, entry := range entries {
-		if target := filepath.Join(generatedDirectory, entry.Name()); !slices.Contains(fileNames, entry.Name()) {
-			if linkPath := filepath.Join(cfg.VMDirectory, entry.Name()); isLinkTo(linkPath, target) {
-				err = errors.Join(err, os.Remove(linkPath))
-			}
-			err = errors.Join(err, os.Remove(filepath.Join(cfg.VMDirectory, target)))
+		var source admin.VMDefinition
+		sourcePath := filepath.Join(directory, sourceDirectory, entry.Name())
+		if content, _ := os.ReadFile(sourcePath); json.Unmarshal(content, &source) == nil && slices.ContainsFunc(definitions, source.Equal) {
+			continue
 		}
+		target, linkPath := filepath.Join(generatedDirectory, entry.Name()), filepath.Join(directory, entry.Name())
+		if isLinkTo(linkPath, target) {
+			err = errors.Join(err, os.Remove(linkPath))
+		}
+		err = errors.Join(err, os.Remove(filepath.Join(directory, target)), os.RemoveAll(sourcePath))
 	}
 	return err
 }
@@ -98,17 +109,30 @@ func isLinkTo(path, expectedTarget string) bool {
 	return target == expectedTarget
 }
 
-func writeDefinition(directory, fileName, text string) error {
-	target, linkPath := filepath.Join(generatedDirectory, fileName), filepath.Join(directory, fileName)
-	if current, _ := os.ReadFile(filepath.Join(directory, target)); string(current) != text {
-		if err := os.MkdirAll(filepath.Join(directory, generatedDirectory), 0o755); err != nil {
-			return err
-		}
-		if err := renameio.WriteFile(filepath.Join(directory, target), []byte(text), 0o600); err != nil {
-			return err
-		}
+func replaceIfDifferent(path string, content []byte) error {
+	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, content) {
+		return nil
 	}
-	err := os.Symlink(target, linkPath)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, content, 0o600)
+}
+
+func writeDefinition(directory string, definition admin.VMDefinition, text string) error {
+	fileName := definition.Name + filepath.Ext(definition.Template)
+	target, linkPath := filepath.Join(generatedDirectory, fileName), filepath.Join(directory, fileName)
+	source, err := json.Marshal(definition)
+	if err == nil {
+		err = replaceIfDifferent(filepath.Join(directory, target), []byte(text))
+	}
+	if err == nil {
+		err = replaceIfDifferent(filepath.Join(directory, sourceDirectory, fileName), source)
+	}
+	if err != nil {
+		return err
+	}
+	err = os.Symlink(target, linkPath)
 	if errors.Is(err, fs.ErrExist) && !isLinkTo(linkPath, target) {
 		return fmt.Errorf("%s hides the stored definition: remove that file, or run `twindisk vms undefine`", linkPath)
 	} else if errors.Is(err, fs.ErrExist) {

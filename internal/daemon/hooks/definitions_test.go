@@ -60,6 +60,10 @@ func TestServiceWritesOnlyRenderedTemplates(t *testing.T) {
 	require.NoError(t, os.Remove(directory+"/templates/small.xml"))
 	require.ErrorContains(t, install(web), "read the template of VM web")
 	requireFile("web.xml", "<name>web</name> root+1f 52:54 @RECONNECT@")
+
+	web.Volumes = []string{"root+2e"} // The name was reused while this node was away.
+	require.ErrorContains(t, install(web), "read the template of VM web")
+	require.NoFileExists(t, directory+"/web.xml")
 }
 
 func FuzzRenderDefinition(f *testing.F) {
