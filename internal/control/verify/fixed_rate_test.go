@@ -22,13 +22,22 @@ type flappingNode struct {
 }
 
 func (n flappingNode) ScanVolume(t *task.Task, c *peer.Connection, id uint64, spec scan.Spec, statistics *scan.Statistics) error {
-	readBytes := spec.Blocks.Intersect(n.data).Count * block.Size
-	duration, remaining := time.Duration(float64(readBytes)/spec.ReadRate*float64(time.Second)), resetInterval-n.fixture.Now()%resetInterval
-	if t.Sleep(min(duration, remaining)); duration > remaining && c != nil {
-		c.Close(errInjected)
-		return errInjected
+	if c == nil { // Only the comparison of both copies may find the damage.
+		for n.Connection() == nil {
+			t.Sleep(time.Millisecond)
+		}
+		return errPeerConnected
 	}
-	statistics.ReadBytes.Add(readBytes)
+	nextReset := (n.fixture.Now()/resetInterval + 1) * resetInterval
+	for remainingBytes := spec.Blocks.Intersect(n.data).Count * block.Size; remainingBytes > 0; remainingBytes -= fixedRate {
+		stepBytes := min(remainingBytes, fixedRate)
+		if t.Sleep(time.Duration(stepBytes) * time.Second / fixedRate); n.fixture.Now() >= nextReset {
+			c.Close(errInjected)
+			return errInjected
+		}
+		statistics.ReadBytes.Add(stepBytes)
+		statistics.CoveredBytes.Add(stepBytes)
+	}
 	return n.fakeNode.ScanVolume(t, c, id, spec, statistics)
 }
 
