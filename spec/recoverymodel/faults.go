@@ -154,7 +154,7 @@ func (m *model) emitStateRestores(s *state) {
 	if s.backup.image == 0 {
 		for i, n := range s.nodes {
 			next := *s
-			next.backup = backup{metadata: metadata{isOutdated: n.isOutdated, isReplaced: n.isReplaced}, image: 1, nodeIndex: uint8(i)}
+			next.backup = backup{metadata: metadata{isReplaced: n.isReplaced}, image: 1, nodeIndex: uint8(i)}
 			m.emit(next, "backup-state(%d)", i)
 		}
 		return
@@ -164,24 +164,17 @@ func (m *model) emitStateRestores(s *state) {
 		return
 	}
 	next := s.withStorageFault(i)
-	n, peer := &next.nodes[i], &next.nodes[1-i]
+	n := &next.nodes[i]
 	next.backup, next.history.hasRestored = backup{}, true
-	hidesDefect := n.isOutdated && !saved.isOutdated || n.isReplaced && !saved.isReplaced
-	hidesReadmission := saved.isOutdated && !n.isOutdated
-	switch {
-	case hidesDefect && m.hasRule(LogExposesDefect), hidesReadmission && m.hasRule(LogExposesReadmission):
+	if n.isReplaced && !saved.isReplaced && m.hasRule(LogExposesDefect) {
 		n.markRolledBack()
-	case hidesReadmission && !peer.isReplaced:
-		// The peer of an outdated replica is its source, even if the witness does not list it.
-		n.isOutdated, n.isListed, peer.isListed = true, false, true
-		next.primary, next.isVolumeDegraded = uint8(1-i), true
-	default:
-		n.isOutdated, n.isReplaced = saved.isOutdated, saved.isReplaced
+	} else {
+		n.isReplaced = saved.isReplaced
 	}
 	m.emit(next, "restore-state(%d)", i)
 }
 
-// emitImageFailures degrades only this volume. The witness keeps listing both nodes, but only the other copy counts.
+// emitImageFailures excludes a node whose image fails, which may keep any part of the write in flight.
 func (m *model) emitImageFailures(s *state) {
 	isInSync := s.isServing && !s.isAlone() && s.nodes[0].isCurrent && s.nodes[1].isCurrent
 	if !m.HasImageFailure || s.history.hasImageFailed || !isInSync || s.operation == settling {
@@ -192,13 +185,8 @@ func (m *model) emitImageFailures(s *state) {
 			next := s.withStorageFault(i)
 			failed := &next.nodes[i]
 			failed.writeImage(outcome.node.image)
-			failed.stage, failed.isOutdated = beforeRecord, true
-			next.nodes[0].logPosition++
-			next.nodes[1].logPosition++
+			failed.stage, next.history.hasImageFailed = beforeRecord, true
 			m.excludePeer(&next, 1-i)
-			next.nodes[1-i].witnessPosition = s.nodes[1-i].witnessPosition
-			m.storeCurrentPosition(&next)
-			failed.isCurrent, next.history.hasImageFailed, next.isVolumeDegraded = true, true, true
 			m.emit(next, "fail-image(%d,%d)", i, failed.image)
 		}
 	}
@@ -216,8 +204,7 @@ func (m *model) emitImageReplacements(s *state) {
 		if !m.hasRule(ReplacementKeepsRecord) {
 			n.closeUnprovenRecord()
 		}
-		n.isCurrent = false
-		n.isReplaced, n.isOutdated = true, n.isOutdated && m.hasRule(OutdatedOutlastsReplacement)
+		n.isCurrent, n.isReplaced = false, true
 		next.history.hasReplacedImage = true
 		m.emit(next, "replace-image(%d)", i)
 	}

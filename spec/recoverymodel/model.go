@@ -16,7 +16,7 @@ type Bounds struct {
 	HasLostSum bool
 	// HasRestore restores one node's metadata or disk once, to any earlier moment.
 	HasRestore bool
-	// HasImageFailure fails one image once, which degrades only its volume.
+	// HasImageFailure fails one image once, which excludes its node.
 	HasImageFailure bool
 	// HasImageReplacement replaces the image of a stopped node once by a blank one, and leaves its metadata.
 	HasImageReplacement bool
@@ -24,8 +24,8 @@ type Bounds struct {
 	HasStateRestore bool
 	// HasLaterWrite adds writes to another block, whose records may stand in for a flush.
 	HasLaterWrite bool
-	// HasMissedWrites lets an outdated replica miss writes during its resync, and lets a resync accept the block as a hole.
-	HasMissedWrites bool
+	// HasHoles lets a resync accept the block as a hole.
+	HasHoles bool
 }
 
 // Rule is a part of the design that a search can omit. Each has a counterexample in the tests.
@@ -74,23 +74,13 @@ const (
 	NoFlushException
 	// ExclusionPosition publishes a node's log position with the swap that excludes its peer.
 	ExclusionPosition
-	// OutdatedReplica serves no replica that has missed writes, even if its node is listed alone.
-	OutdatedReplica
-	// OutdatedPosition has a replica store a new position of the current one before it is outdated, and at each flush.
-	OutdatedPosition
-	// OutdatedOutlastsReplacement keeps a replica outdated when its image is replaced, since its table lacks writes.
-	OutdatedOutlastsReplacement
 	// ReplacementKeepsRecord lets a listed node whose image is replaced take part in table B. Only its log may show
 	// a write that a restore of the peer has undone.
 	ReplacementKeepsRecord
 	// LogExposesDefect logs the state's generation after a defect, so a state from before that counts as rolled back.
 	LogExposesDefect
-	// LogExposesReadmission does the same once a replica is current again, since an outdated one makes its peer a source.
-	LogExposesReadmission
 	// LaterRecordFollowsClose lets a later record stand in for a flush only if its write began after the earlier ones had ended.
 	LaterRecordFollowsClose
-	// HoleNeedsBothReplicas accepts a hole without a lock only while no replica is outdated.
-	HoleNeedsBothReplicas
 	ruleCount
 )
 

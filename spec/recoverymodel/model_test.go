@@ -13,9 +13,8 @@ import (
 var checksLargeBounds = flag.Bool("large", false, "also search the bounds that take minutes")
 
 var (
-	staleState   = Bounds{WriteCount: 1, FaultCount: 2, HasImageFailure: true, HasStateRestore: true}
-	laterRecord  = Bounds{WriteCount: 1, FaultCount: 1, DamageCount: 1, HasLaterWrite: true}
-	missedWrites = Bounds{WriteCount: 2, FaultCount: 1, HasImageFailure: true, HasMissedWrites: true}
+	staleState  = Bounds{WriteCount: 1, FaultCount: 2, HasImageReplacement: true, HasStateRestore: true}
+	laterRecord = Bounds{WriteCount: 1, FaultCount: 1, DamageCount: 1, HasLaterWrite: true}
 
 	quickBounds = []Bounds{
 		{WriteCount: 2, FaultCount: 2},
@@ -28,8 +27,8 @@ var (
 		{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true},
 		{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageReplacement: true},
 		{WriteCount: 1, FaultCount: 2, HasImageReplacement: true},
-		{WriteCount: 1, FaultCount: 1, HasImageFailure: true, HasStateRestore: true},
-		laterRecord, missedWrites,
+		{WriteCount: 2, FaultCount: 1, HasImageFailure: true, HasHoles: true},
+		laterRecord, staleState,
 	}
 	largeBounds = []Bounds{
 		{WriteCount: 3, FaultCount: 3},
@@ -54,7 +53,7 @@ var (
 		{WriteCount: 1, FaultCount: 2, HasImageFailure: true, HasImageReplacement: true, HasStateRestore: true},
 		{WriteCount: 2, FaultCount: 2, DamageCount: 1, HasLaterWrite: true},
 		{WriteCount: 1, FaultCount: 2, HasRestore: true, HasLaterWrite: true},
-		{WriteCount: 2, FaultCount: 2, HasImageFailure: true, HasMissedWrites: true},
+		{WriteCount: 2, FaultCount: 2, HasImageFailure: true, HasHoles: true},
 	}
 )
 
@@ -109,25 +108,12 @@ func TestEachRuleHasCounterexample(t *testing.T) {
 		"BadEnds":               {BadEnds, damage, IntactCopyRefused},
 		"NoFlushException":      {NoFlushException, restore, WrongReadInClass2},
 		"ExclusionPosition":     {ExclusionPosition, restore, WrongReadInClass2},
-		"OutdatedPosition": {
-			OutdatedPosition, Bounds{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true}, WrongReadInClass2,
-		},
-		"OutdatedOutlastsReplacement": {
-			OutdatedOutlastsReplacement,
-			Bounds{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageFailure: true, HasImageReplacement: true},
-			WrongReadInClass2,
-		},
 		"ReplacementKeepsRecord": {
 			ReplacementKeepsRecord,
 			Bounds{WriteCount: 1, FaultCount: 1, HasRestore: true, HasImageReplacement: true}, WrongReadInClass2,
 		},
-		"LogExposesDefect":        {LogExposesDefect, staleState, WrongReadInClass2},
-		"LogExposesReadmission":   {LogExposesReadmission, staleState, WrongReadInClass2},
+		"LogExposesDefect":        {LogExposesDefect, staleState, UndecidedInClass1},
 		"LaterRecordFollowsClose": {LaterRecordFollowsClose, laterRecord, WrongReadInClass2},
-		"HoleNeedsBothReplicas":   {HoleNeedsBothReplicas, missedWrites, WrongReadInClass2},
-		"OutdatedReplica": {
-			OutdatedReplica, Bounds{WriteCount: 1, FaultCount: 1, HasImageFailure: true}, WrongReadInClass2,
-		},
 	}
 	rules := map[Rule]bool{NoRule: true}
 	for name, expected := range counterexamples {

@@ -27,9 +27,6 @@ func (m *model) emitResyncStart(s *state) {
 		}
 		target.markRolledBack()
 	}
-	if s.isVolumeDegraded {
-		target.isOutdated, target.isCurrent = true, true
-	}
 	if target.isReplaced {
 		target.closeUnprovenRecord()
 	}
@@ -70,15 +67,12 @@ func (m *model) emitHoleSteps(s *state) {
 	isHole := func(n *node) bool { return n.hasContent(1) && n.image == 1 && n.table == 1 && !n.record.exists() }
 	next := *s
 	switch {
-	case !m.HasMissedWrites:
+	case !m.HasHoles:
 	case !s.isListedAsHole:
 		if next.isListedAsHole = true; s.resync == needsComparison && s.operation == idle && isHole(&s.nodes[0]) && isHole(&s.nodes[1]) {
 			m.emit(next, "list-hole")
 		}
-	case !s.isVolumeDegraded || !m.hasRule(HoleNeedsBothReplicas):
-		if s.operation != idle { // The result is the same after the write.
-			return
-		}
+	case s.operation == idle: // The result is the same after a write.
 		next.advancePositions()
 		next.isListedAsHole, next.resync, next.nodes[0].isDirty, next.nodes[1].isDirty = false, compared, false, false
 		m.emit(next, "accept-hole")
@@ -105,8 +99,7 @@ func (m *model) emitReadmission(s *state) {
 	}
 	next := *s
 	target := next.getPeer()
-	target.isListed, target.isCurrent, target.isRolledBack, target.isOutdated = true, true, false, false
-	target.isReplaced = false
-	next.resync, next.isVolumeDegraded, next.hasOutdatedNodeTakenOver = notResyncing, false, false
+	target.isListed, target.isCurrent, target.isRolledBack, target.isReplaced = true, true, false, false
+	next.resync = notResyncing
 	m.emit(next, "readmit")
 }

@@ -4,13 +4,11 @@ import "twindisk/internal/mirror/recovery"
 
 // decideStart applies table A to node i.
 func (s *state) decideStart(i int, isConnected bool) recovery.StartAction {
-	// The witness lists both nodes of a degraded volume, so one that has rebooted needs its peer.
-	knowsPeerPosition := isConnected || s.isVolumeDegraded && !s.nodes[i].isCurrent
 	describe := func(own, peer *node) recovery.Start {
 		return recovery.Start{
 			HasWitnessRecord: true, IsLogIntact: !own.isRolledBack,
 			HasKnownPositions: own.logPosition >= own.witnessPosition &&
-				(!knowsPeerPosition || own.position >= peer.peerPosition),
+				(!isConnected || own.position >= peer.peerPosition),
 			IsListed: own.isListed, IsPeerListed: peer.isListed,
 			IsConnected: isConnected, MayExcludePeer: own.isCurrent,
 		}
@@ -61,7 +59,6 @@ func (m *model) serveAlone(s *state, i int) {
 }
 
 func (m *model) emitStarts(s *state) {
-	m.emitOutdatedTakeover(s)
 	for i := range s.nodes {
 		if s.nodes[i].isReplaced {
 			m.emitReplacedSource(s, i)
@@ -96,11 +93,11 @@ func (m *model) emitStarts(s *state) {
 // emitReplacedSource lets the table of node i, whose image was replaced, decide if its peer is rolled back.
 func (m *model) emitReplacedSource(s *state, i int) {
 	own := &s.nodes[i]
-	hasValidSums := (own.isListed || s.isVolumeDegraded) && !own.isOutdated && s.decideStart(i, true) != recovery.RollBack
+	hasValidSums := own.isListed && s.decideStart(i, true) != recovery.RollBack
 	if next := *s; hasValidSums && s.decideStart(1-i, true) == recovery.RollBack {
 		next.nodes[1-i].markRolledBack()
 		next.nodes[i].closeUnprovenRecord()
-		next.nodes[i].isListed, next.nodes[i].isReplaced, next.isVolumeDegraded = true, false, false
+		next.nodes[i].isReplaced = false
 		m.serveAlone(&next, i)
 		m.emit(next, "serve-replaced(%d)", i)
 	}
@@ -120,24 +117,4 @@ func (m *model) connect(s *state) {
 		s.advancePositions()
 	}
 	s.isServing = true
-}
-
-// emitOutdatedTakeover lists the node whose image has failed alone. Its volume stays offline, and the other node's
-// copy remains the only one that counts.
-func (m *model) emitOutdatedTakeover(s *state) {
-	if !s.isVolumeDegraded || !s.getPeer().isCurrent && !s.hasOutdatedNodeTakenOver {
-		return
-	}
-	next, i := *s, 1-int(s.primary)
-	own := &next.nodes[i]
-	if !s.hasOutdatedNodeTakenOver && m.hasRule(ExclusionPosition) {
-		own.witnessPosition = own.logPosition
-	}
-	next.hasOutdatedNodeTakenOver = true
-	isCurrent := !own.isReplaced && (!own.isOutdated || !m.hasRule(OutdatedReplica))
-	if next.decideStart(i, false) != recovery.RollBack && isCurrent {
-		own.isListed, next.isVolumeDegraded = true, false
-		m.serveAlone(&next, i)
-	}
-	m.emit(next, "take-over(%d)", i)
 }

@@ -68,9 +68,6 @@ func (m *model) emitWriteSteps(s *state) {
 			m.emit(next, "record(%d)", i)
 		case n.stage == writingImage:
 			m.emitData(s, i)
-			if m.HasMissedWrites && n.isOutdated {
-				m.emitMissedWrite(s, i)
-			}
 		case n.record.exists() && (isDone || !m.hasRule(CloseAfterBoth)):
 			m.emitClose(s, i, isMirrored)
 		}
@@ -117,9 +114,7 @@ func (m *model) emitFlush(s *state) {
 	}
 	next := *s
 	next.guest.allowedSinceFlush, next.guest.isSealed = s.guest.allowed, true
-	if s.isVolumeDegraded {
-		m.storeCurrentPosition(&next)
-	} else if s.isAlone() && (s.resync != compared || m.hasRule(NoFlushException)) {
+	if s.isAlone() && (s.resync != compared || m.hasRule(NoFlushException)) {
 		next.getPrimary().witnessPosition = s.getPrimary().logPosition
 	}
 	m.emit(next, "flush")
@@ -146,28 +141,6 @@ func (m *model) emitLaterWrite(s *state) {
 			next.laterWrite = coversFlush
 		}
 		m.emit(next, "end-later-write")
-	}
-}
-
-// emitMissedWrite fails the write on the outdated replica n, which may leave any part of it in the image.
-func (m *model) emitMissedWrite(s *state, i int) {
-	for _, outcome := range s.listPowerLosses(s.nodes[i]) {
-		next := *s
-		n := &next.nodes[i]
-		n.image, n.record, n.isPayloadOfRecord, n.isDirty, n.stage = outcome.node.image, record{}, false, true, imageWritten
-		n.logPosition++
-		next.resync = needsComparison
-		m.emit(next, "miss(%d,%d)", i, n.image)
-	}
-}
-
-func (m *model) storeCurrentPosition(s *state) {
-	if m.hasRule(OutdatedPosition) {
-		s.getPrimary().position = s.getNextPosition()
-		s.getPeer().peerPosition = s.getPrimary().position
-		if s.operation == writing && s.getPrimary().stage == beforeRecord { // Its record follows that entry.
-			s.current.position = s.getNextPosition()
-		}
 	}
 }
 

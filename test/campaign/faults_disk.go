@@ -3,8 +3,6 @@ package campaign
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"syscall"
 
 	"twindisk/test/campaign/powerloss"
@@ -102,21 +100,17 @@ func (p *pair) setDiskFault(server *node, fault powerloss.Fault) {
 	})
 }
 
-// failDisk requires the pair to serve while the fault lasts: the peer excludes faultyNode, or, if the log is
-// still writable, a volume has one copy. The faulty node then returns without a restart, or is killed before its
-// disk recovers, or is stopped after that.
+// failDisk requires the peer to exclude faultyNode and to serve while the fault lasts. The faulty node then
+// returns without a restart, or is killed before its disk recovers, or is stopped after that.
 func failDisk(p *pair, faultyNode *node, kind powerloss.FaultKind) {
 	term := p.waitUntilInSync()
-	fault := powerloss.Fault{Kind: kind, ImagesOnly: p.drawBool()}
-	isLogWritable := kind == powerloss.FullDisk || fault.ImagesOnly && kind != powerloss.HungDisk
-	p.setDiskFault(faultyNode, fault)
-	p.waitUntil("the peer has stopped relying on the disk of "+faultyNode.name, func(ctx context.Context) error {
+	p.setDiskFault(faultyNode, powerloss.Fault{Kind: kind, ImagesOnly: p.drawBool()})
+	p.waitUntil("the peer has excluded "+faultyNode.name, func(ctx context.Context) error {
 		status, err := faultyNode.peer.admin.GetStatus(ctx)
-		hasOneCopy := slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, "has one copy") })
-		if err != nil || status.Serving && status.Term != term || isLogWritable && hasOneCopy {
-			return err
+		if err == nil && (!status.Serving || status.Term == term) {
+			return fmt.Errorf("node %s is %s and %s in term %d, serving %t", status.Node, status.Role, status.State, status.Term, status.Serving)
 		}
-		return fmt.Errorf("node %s is %s and %s in term %d, serving %t", status.Node, status.Role, status.State, status.Term, status.Serving)
+		return err
 	})
 	serveAlone(p)
 	switch p.random.IntN(3) {

@@ -80,8 +80,9 @@ func TestStatusNamesFullDisk(t *testing.T) {
 		data := pairtest.GenerateData(1, 8*mib)
 		d := p.a.openNBD("vm00")
 		d.writeAndFlush(0, data)
-		faulty.waitForFirstProblem("volume vm00 has one copy, because this node's disk is full")
-		healthy.waitForFirstProblem("volume vm00 has one copy, because node " + faulty.id.String() + "'s disk is full")
+		p.AwaitDegraded(healthy.id)
+		faulty.waitForFirstProblem("this node's disk is full")
+		healthy.waitForFirstProblem("node " + faulty.id.String() + "'s disk is full")
 		// The guest frees the space, although the file system of the faulty node stays full.
 		require.NoError(t, d.Discard(t.Context(), 0, 64*mib))
 		p.waitForSync()

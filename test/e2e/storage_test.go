@@ -98,6 +98,7 @@ func TestDiskFillsUp(t *testing.T) {
 	// The write at newOffset needs new blocks of the sparse image.
 	const newOffset = 8 * mib
 	requireAlert := func(t *testing.T, p *pair, survivor, full *node) {
+		pairtest.WaitUntil(t, "the pair is degraded", func() bool { return survivor.pollStatus().State != admin.InSync })
 		require.False(t, survivor.getStatus().CanFailOver)
 		require.NotEmpty(t, survivor.getStatus().Problems)
 		require.Positive(t, full.getStatus().Counters.DiskErrors)
@@ -117,19 +118,21 @@ func TestDiskFillsUp(t *testing.T) {
 		"primary": func(t *testing.T, p *pair, d disk) {
 			p.a.fillDisk()
 			d.writeAndFlush(newOffset, newData)
+			p.b.waitUntilServing()
 			requireAlert(t, p, p.b, p.a)
 			d.requireContent(newOffset, newData)
 			p.a.freeDisk()
 		},
 		"primary, and then secondary": func(t *testing.T, p *pair, d disk) {
-			term := p.a.getStatus().Term
 			p.a.fillDisk()
 			d.writeAndFlush(newOffset, newData)
+			p.b.waitUntilServing()
+			term := p.b.getStatus().Term
 			p.b.fillDisk()
 			require.ErrorIs(t, d.tryWrite(2*newOffset, pairtest.GenerateData(3, 4*mib)), client.ErrServer)
 			d.writeAndFlush(0, oldData)
 			d.requireContent(newOffset, newData)
-			require.Equal(t, term, p.a.getStatus().Term)
+			require.Equal(t, term, p.b.getStatus().Term)
 			p.a.freeDisk()
 			p.b.freeDisk()
 		},

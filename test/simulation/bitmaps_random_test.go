@@ -181,7 +181,7 @@ func (o releaseObserver) Release(request *block.Request) {
 
 func TestRandomBackups(t *testing.T) { runRandomBackups(t, 100, drawRandomRun) }
 
-func TestRandomBackupsBesideOutdatedReplica(t *testing.T) { runRandomBackups(t, 30, drawOutdatedRun) }
+func TestRandomBackupsBesideFailedImage(t *testing.T) { runRandomBackups(t, 30, drawFailedImageRun) }
 
 func runRandomBackups(t *testing.T, defaultCount uint64, drawRun func(*simulation) (*checkedRun, []fault)) {
 	var incrementCount, fullCount, changedCount atomic.Int64

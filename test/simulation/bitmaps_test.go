@@ -128,6 +128,8 @@ func TestBitmapsSurviveFaults(t *testing.T) {
 		faults := imageFailures["write errors"]
 		faults.PathSuffix = getImagePath(trackedVolume)
 		c.Hosts[id].Disk.Faults = faults
+		c.submitWriteTo(trackedVolume, 10*blocksPerExtent, func(error) {})
+		c.awaitSoleServer(id.Peer(), recoveryTimeout)
 	}
 	for name, inject := range map[string]func(c *scenario){
 		"none":               func(*scenario) {},
@@ -147,9 +149,9 @@ func TestBitmapsSurviveFaults(t *testing.T) {
 			c.start(c.primary)
 			c.awaitSoleRole(c.primary, recoveryTimeout)
 		},
-		"replaced disk":      func(c *scenario) { exclude(c, c.secondary); c.Hosts[c.secondary].Disk.Wipe() },
-		"outdated primary":   func(c *scenario) { failImage(c, c.primary) },
-		"outdated secondary": func(c *scenario) { failImage(c, c.secondary) },
+		"replaced disk":           func(c *scenario) { exclude(c, c.secondary); c.Hosts[c.secondary].Disk.Wipe() },
+		"primary's image fails":   func(c *scenario) { failImage(c, c.primary) },
+		"secondary's image fails": func(c *scenario) { failImage(c, c.secondary) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runBitmapScenario(t, func(c *scenario) {
@@ -222,30 +224,14 @@ func TestLargeBitmapIsCopiedInParts(t *testing.T) {
 
 // The write is in the secondary's log alone when both nodes lose power.
 func TestBitmapHasRecordThatOnlyThePeerHas(t *testing.T) {
-	for name, isOutdated := range map[string]bool{"current": false, "outdated": true} {
-		t.Run(name, func(t *testing.T) {
-			runBitmapScenario(t, func(c *scenario) {
-				expected := []int64{10}
-				if isOutdated {
-					c.failImage(c.primary, imageFailures["write errors"])
-					expected = []int64{0, 10}
-				}
-				c.Hosts[c.primary].Disk.SetHung(true)
-				a := c.nodes[c.primary].attachments[trackedVolume]
-				a.Executor.Post(func() {
-					c.submit(
-						a,
-						&block.Request{Op: block.OpWrite, Offset: 10 * block.ExtentSize, Length: block.Size},
-						func() {},
-					)
-				})
-				c.RunFor(200 * time.Millisecond)
-				c.cutPower(nodeA)
-				c.cutPower(nodeB)
-				c.requireBitmapsOnBothNodes(map[string][]int64{"first": expected})
-			})
-		})
-	}
+	runBitmapScenario(t, func(c *scenario) {
+		c.Hosts[c.primary].Disk.SetHung(true)
+		c.submitWriteTo(trackedVolume, 10*blocksPerExtent, func(error) {})
+		c.RunFor(200 * time.Millisecond)
+		c.cutPower(nodeA)
+		c.cutPower(nodeB)
+		c.requireBitmapsOnBothNodes(map[string][]int64{"first": {10}})
+	})
 }
 
 // Only the primary's copy is replaced, and no record names the block.

@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
 	"twindisk/test/simulation/world"
 )
@@ -160,10 +161,10 @@ func TestPeerTakesOverFromSurvivorWhoseImageFailsEverySync(t *testing.T) {
 				continueAlone(c)
 				c.RunFor(2 * time.Second)
 				c.start(c.secondary)
-				c.awaitInSyncState()
-				requireNoError(c.writeBlocks(c.primary, coldVolume, loggedBlockCount, 1))
-				c.cutPower(c.primary)
-				c.awaitSoleRole(c.secondary, 9*time.Second)
+				c.waitUntil(recoveryTimeout, "readmitted", func() bool { return c.getStatus(c.primary).State == admin.InSync })
+				c.RunFor(100 * time.Millisecond)
+				_ = c.writeBlocks(c.primary, coldVolume, loggedBlockCount, 16) // It is too large for a payload.
+				c.awaitSoleServer(c.secondary, 5*time.Second)
 				c.requireColdWriteReadable()
 				c.requireRecovery()
 			})

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -59,8 +60,9 @@ func TestSecondaryRemembersFailedWriteBeforeRejoin(t *testing.T) {
 		c.resyncWithoutWitness()
 		faults := &c.Hosts[c.primary].Disk.Faults
 		*faults = world.DiskFaults{IsFull: true}
-		requireNoError(c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)) // Only the secondary has it.
-		c.RunFor(5 * time.Second)                                               // A checkpoint covers the position of the write.
+		err := c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)
+		require(errors.Is(err, block.ErrNoSpace), "a write that needs space ended with %v", err)
+		c.RunFor(5 * time.Second) // A checkpoint covers the position of the write.
 		c.Witness.SetDown(false)
 		c.waitUntil(recoveryTimeout, "rejoined", func() bool { return !c.record.Degraded })
 		c.RunFor(100 * time.Millisecond)
@@ -80,7 +82,8 @@ func TestFailedWriteStaysDirtyAfterSwitchover(t *testing.T) {
 		c.waitUntil(recoveryTimeout, "swapped", func() bool { return !c.record.Degraded })
 		faults := &c.Hosts[c.primary].Disk.Faults
 		*faults = world.DiskFaults{IsFull: true, PathSuffix: ".img"}
-		requireNoError(c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1))
+		err := c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)
+		require(err != nil, "a write that needs space succeeded")
 		*faults = world.DiskFaults{}
 		c.waitUntil(recoveryTimeout, "ready for a switchover", func() bool { return c.getStatus(nodeA).WouldTakeOver && c.getStatus(nodeB).WouldTakeOver })
 		requireNoError(c.executeSwitchover(c.record.Primary))

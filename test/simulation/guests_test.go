@@ -49,8 +49,6 @@ type guests struct {
 	mayLoseCatalogChanges bool
 	// isExempt marks a node that a test does not expect to hold acknowledged writes, although the witness lists it.
 	isExempt [2]bool
-	// outdatedVolumes is what observeOutdated has last seen on each node.
-	outdatedVolumes [2][]string
 	// torn holds the blocks that a power loss has torn on either node, by path.
 	torn map[string][]int64
 	// hasExchangedImages marks a node on which the path of each volume leads to the other's image.
@@ -280,11 +278,10 @@ func (g *guests) checkAcknowledgement(a *attachment, w *write) {
 		g.lastSoleWriteAt = w.startedAt
 	}
 	g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
-	g.observeOutdated()
 	for _, id := range bothNodes {
 		// The reply may have been in flight while the disk was replaced.
 		isReplaced := g.Hosts[id].Disk.ReplacedAt >= w.startedAt || g.oracle != nil && g.oracle.nodes[id].filesLostAt > w.startedAt
-		if g.isListed(id, a.Name) && !g.isExempt[id] && !isReplaced {
+		if !g.isExcluded(id) && !g.isExempt[id] && !isReplaced {
 			g.requireOnDisk("an acknowledged write", id, a.Name, w.offset, w.length, func(other *write) bool { return other == w })
 		}
 	}

@@ -337,9 +337,6 @@ func (s *simulation) getStatus(id block.NodeID) admin.Status {
 }
 
 func (s *simulation) isInSync() bool {
-	if s.hasOutdatedReplica() {
-		return false
-	}
 	witness := s.Witness.GetSnapshot()
 	isNodeInSync := func(id block.NodeID) bool {
 		status := s.getStatus(id)

@@ -123,7 +123,7 @@ func (r *checkedRun) runUntilInSync(timeout time.Duration) bool {
 
 // forcePromotionUnlessInSync promotes the node that holds more valid blocks, and lets its peer rejoin.
 func (r *checkedRun) forcePromotionUnlessInSync() {
-	if r.runUntilInSync(operatorDelay) || r.acceptOfflineVolumes() && r.runUntilInSync(operatorDelay) {
+	if r.runUntilInSync(operatorDelay) {
 		return
 	}
 	r.isIdle = true
@@ -157,22 +157,6 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 			require(bytes.Equal(content, expected[index]), "the rejoin has changed an image of %v, which node %s lacks", r.keptVolumes, id)
 		}
 	}
-}
-
-// acceptOfflineVolumes runs the `repair --accept-loss` that a sole node with an outdated replica advises, if there is one.
-func (r *checkedRun) acceptOfflineVolumes() (hasAccepted bool) {
-	id := r.record.Primary
-	for _, name := range r.outdatedVolumes[id] {
-		if r.record.Degraded && r.getStatus(id).Serving {
-			r.Tracef("operator: accepts the outdated replica of %s on %s", name, id)
-			r.oracle.noteAcceptedReplica(id, name)
-			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: name}, Source: id, AcceptsLoss: true})
-			r.oracle.noteEndOfAcceptance(id, name)
-			hasAccepted = true
-		}
-	}
-	r.observeOutdated()
-	return hasAccepted
 }
 
 // readKeptBlocks returns the tracked blocks of the images of keptVolumes on id.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"twindisk/internal/base/block"
@@ -50,29 +49,21 @@ func newOracle(g *guests, indexes []int64) *oracle {
 func (o *oracle) noteFault() {
 	o.observeHosts()
 	o.checkListedMetadata()
-	o.checkOutdatedPeers()
 	for _, b := range o.allBlocks {
 		o.update(b)
 	}
 }
 
 // noteSwap follows each change of the witness's record.
-func (o *oracle) noteSwap() { o.updateStaleCopies(true) }
-
-func (o *oracle) updateStaleCopies(isSwap bool) {
+func (o *oracle) noteSwap() {
 	for _, b := range o.allBlocks {
 		for _, id := range bothNodes {
 			state, source := &b.copies[id], &b.copies[id.Peer()]
 			wasStale := state.isStale
-			state.isStale = !o.g.isListed(id, b.volume) && (wasStale || len(b.open) > 0)
+			state.isStale = o.g.isExcluded(id) && (wasStale || len(b.open) > 0)
 			hasPayload := o.g.getPayload(id.Peer(), b.volume, b.index) != nil
-			state.mayBeDirty = !o.g.isListed(id, b.volume) && (state.mayBeDirty || hasPayload && o.g.excludedAt == o.g.Now())
-			if wasStale && !state.isStale && !isSwap && (o.hasLostMetadataOf(id, b.volume) || o.isTruncated(id, b.volume)) {
-				state.hasMissedWrite = true // The loss has replaced the condition outdated.
-			}
-			if isSwap {
-				o.followOpenWrites(id, b, wasStale)
-			}
+			state.mayBeDirty = o.g.isExcluded(id) && (state.mayBeDirty || hasPayload && o.g.excludedAt == o.g.Now())
+			o.followOpenWrites(id, b, wasStale)
 			// A resync copies nothing from a source that cannot prove its copy.
 			lacksWrite := !o.isValid(b, state.content) || !bytes.Equal(state.content, source.content)
 			if wasStale && !state.isStale && (b.mayBeBad || b.lostAt != 0) && lacksWrite {
@@ -106,7 +97,7 @@ func (o *oracle) noteWriteStart(volume string, w *write) {
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
 		b.writes, b.open, b.served = append(b.writes, w), append(b.open, w), nil
 		for _, id := range bothNodes {
-			b.copies[id].isStale = b.copies[id].isStale || !o.g.isListed(id, volume)
+			b.copies[id].isStale = b.copies[id].isStale || o.g.isExcluded(id)
 		}
 		o.update(b)
 	}
@@ -191,7 +182,6 @@ func (b *blockState) requireStableRead(content []byte, startedAt time.Duration) 
 func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 	o.g.logs[id].observeOperation(path, op)
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
-	// This must precede observeOutdated, which may update each copy's content without recording damage.
 	for _, b := range node.misdirectedTo {
 		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
 			mayBeInRepair := b.copies[id].isDamaged() // The node may have read the copy already.
@@ -200,9 +190,6 @@ func (o *oracle) observeOperation(id block.NodeID, path string, op *store.Op) {
 		}
 	}
 	node.misdirectedTo = nil
-	if op.Kind == store.Write && strings.HasSuffix(path, ".checkpoint") || volume != "" && len(o.g.outdatedVolumes[id]) > 0 {
-		o.g.observeOutdated()
-	}
 	o.observeHosts()
 	if op.Err != nil {
 		o.noteError(id, path, op)
@@ -297,5 +284,5 @@ func (o *oracle) observeCopy(id block.NodeID, b *blockState) {
 func (o *oracle) isExplainedByWrite(id block.NodeID, b *blockState) bool {
 	state := &b.copies[id]
 	isLogged := o.g.getPayload(nodeA, b.volume, b.index) != nil || o.g.getPayload(nodeB, b.volume, b.index) != nil
-	return o.isOpen(b) || state.isStale || state.mayBeDirty || state.hasMissedWrite || isLogged
+	return o.isOpen(b) || state.isStale || state.mayBeDirty || isLogged
 }

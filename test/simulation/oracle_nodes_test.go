@@ -161,9 +161,6 @@ func (o *oracle) noteInSync() {
 			o.noteUnrecordedWrites(block.NodeID(index))
 		}
 		n.hasLostStore, n.hasLostImage = false, false
-		for _, b := range o.allBlocks {
-			b.copies[index].hasMissedWrite = false
-		}
 		if len(n.lostFiles) == 0 {
 			n.rolledBackTo = 0
 		}
@@ -327,7 +324,6 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 	}
 	for _, b := range o.allBlocks {
 		state := &b.copies[id]
-		state.isStale = state.isStale || state.hasMissedWrite
 		switch {
 		case !o.hasStorageFault(id, b):
 			o.g.histories[b.volume].addContent(b.index, o.getReplayedCopy(id, b), o.g.Now()).isSaved = true
@@ -341,10 +337,6 @@ func (o *oracle) noteForcedPromotion(id block.NodeID) {
 		}
 		if state.isStale || o.hasLostMetadataOf(id, b.volume) || len(b.open) > 0 {
 			b.served, b.open = nil, slices.Clone(b.writes) // The oracle does not know which of them id has open.
-		}
-		if state.isStale && o.g.isOutdated(id, b.volume) { // A missed write may have changed the image, and not its table.
-			b.lostAt, b.mayBeBad = o.g.Now(), true
-			b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 		}
 		if state.isTorn || state.isStale { // A stale copy may have an open record that its peer has long replaced.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)

@@ -225,19 +225,6 @@ func TestOracleAllowsOverwriteOfDamageDuringRepair(t *testing.T) {
 	})
 }
 
-// The oracle observes a change of the outdated volumes in the same disk operation as the misdirected write.
-func TestOracleRecordsMisdirectedWriteDuringOutdatedChange(t *testing.T) {
-	runChecked(t, 2, func(r *checkedRun) {
-		r.isIdle = true
-		r.RunFor(settleTime)
-		b, node := r.drawColdBlock(), &r.oracle.nodes[r.primary]
-		r.outdatedVolumes[r.primary], node.misdirectedTo = []string{b.volume}, []*blockState{b}
-		r.Hosts[r.primary].Disk.SetBlock(getImagePath(b.volume), b.index, slices.Repeat([]byte{0xa5}, block.Size))
-		r.oracle.observeOperation(r.primary, getImagePath(b.volume), &store.Op{Kind: store.Write})
-		require(b.copies[r.primary].isDamaged(), "the oracle has not recorded the damage to block %d of %s", b.index, b.volume)
-	})
-}
-
 // In these tests a restore leaves no later state, so the oracle must not rely on what has happened after the backup.
 
 // startRunForRestore returns an idle pair, and a block that guests have written, and whose region is marked.

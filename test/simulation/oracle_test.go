@@ -69,8 +69,6 @@ type copyState struct {
 	isStale bool
 	// mayBeDirty means that the witness does not list the node, and that its peer had a payload of the block when that began.
 	mayBeDirty bool
-	// hasMissedWrite is isStale for a replica that has lost its condition outdated, until the pair is in sync.
-	hasMissedWrite bool
 	// mayLackChecksum means that the node has lost metadata while the block was lost, and that no image check has followed.
 	mayLackChecksum bool
 	// isTorn means that a power loss has mixed two versions, and that the block still has an open write.
@@ -204,7 +202,7 @@ func (o *oracle) hasFailedMetadataRead(id block.NodeID) bool {
 func (o *oracle) isOpen(b *blockState) bool {
 	isClosed := func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) }
 	isReopened := func(id block.NodeID) bool { return b.copies[id].isReopened }
-	return len(b.open) > 0 || o.hasListedCopy(b, isReopened) && !o.hasListedCopy(b, isClosed)
+	return len(b.open) > 0 || o.hasListedNode(isReopened) && !o.hasListedNode(isClosed)
 }
 
 // update must follow each change of b's state. It applies rules 2 and 3.
@@ -215,25 +213,25 @@ func (o *oracle) update(b *blockState) {
 	isProven := func(id block.NodeID) bool {
 		return o.isIntact(id, b) && (b.lostAt == 0 || !b.copies[id].mayLackChecksum)
 	}
-	if o.isOpen(b) && !o.hasListedCopy(b, isProven) {
+	if o.isOpen(b) && !o.hasListedNode(isProven) {
 		defer o.allowTear(b)
 	}
 	isUnreadable := func(id block.NodeID) bool { return b.copies[id].content == nil || o.hasFailedRead(id, b, o.g.Now()) }
-	if o.hasListedCopy(b, func(id block.NodeID) bool { return o.isIntact(id, b) && !isUnreadable(id) }) {
+	if o.hasListedNode(func(id block.NodeID) bool { return o.isIntact(id, b) && !isUnreadable(id) }) {
 		return
 	}
 	isOpen := o.isOpen(b)
-	isClass1 := o.hasListedCopy(b, func(id block.NodeID) bool { return !o.hasStorageFault(id, b) && !isUnreadable(id) })
-	if !isClass1 || isOpen && o.hasListedCopy(b, isUnreadable) {
+	isClass1 := o.hasListedNode(func(id block.NodeID) bool { return !o.hasStorageFault(id, b) && !isUnreadable(id) })
+	if !isClass1 || isOpen && o.hasListedNode(isUnreadable) {
 		b.mayBeBad = true
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 	}
 	// A start that cannot read the log leaves that node's copy unproven, so the other's tear stands.
-	if o.hasListedCopy(b, func(id block.NodeID) bool { return b.copies[id].isTorn && o.hasFailedMetadataRead(id.Peer()) }) {
+	if o.hasListedNode(func(id block.NodeID) bool { return b.copies[id].isTorn && o.hasFailedMetadataRead(id.Peer()) }) {
 		b.allowCause(divergence.Unverified, nodeA, nodeB)
 	}
 	// Only a listed node's metadata can show that the excluded one has missed no write.
-	hasDirtySet := o.hasListedCopy(b, func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) })
+	hasDirtySet := o.hasListedNode(func(id block.NodeID) bool { return !o.hasLostMetadataOf(id, b.volume) })
 	if b.mayBeBad && (isOpen || !hasDirtySet || !o.isIntact(nodeA, b) && !o.isIntact(nodeB, b)) {
 		b.lostAt = o.g.Now()
 	}
@@ -243,7 +241,7 @@ func (o *oracle) update(b *blockState) {
 func (o *oracle) allowTear(b *blockState) {
 	b.allowCause(divergence.Unverified, nodeA, nodeB)
 	for _, id := range bothNodes {
-		if d := b.copies[id].damage; o.g.isListed(id, b.volume) && d != nil && d.content != nil && !d.isAccepted {
+		if d := b.copies[id].damage; !o.g.isExcluded(id) && d != nil && d.content != nil && !d.isAccepted {
 			isGenuine := o.isGenuine(b, d.content) // The version before the write needs no report.
 			d.isAccepted, b.served = true, nil
 			o.g.histories[b.volume].addContent(b.index, d.content, o.g.Now()).isDamage = !isGenuine
@@ -268,10 +266,7 @@ func (o *oracle) mayFailRead(id block.NodeID, b *blockState, startedAt time.Dura
 		return o.isIntact(id, b) && !o.hasFailedRead(id, b, startedAt) && b.copies[id].repairedAt < startedAt && !mayLackClose
 	}
 	peer := id.Peer()
-	if o.g.isExcluded(peer) && len(b.open) > 0 && o.nodes[id].logFailedAt > max(0, startedAt-logRetryTime) {
-		return true // No node can take over from a sole node's failed log, even if the peer has the current replica.
-	}
-	isPeerReachable := o.g.isListed(peer, b.volume) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt)
+	isPeerReachable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt)
 	return b.lostAt != 0 || !isUsable(id) && (!isPeerReachable || !isUsable(peer))
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -283,13 +284,14 @@ func TestReadSucceedsAfterFailedWritesBeforeReadmission(t *testing.T) {
 		disk := c.Hosts[c.primary].Disk
 		disk.Faults = imageFaults["full disk"]
 		for _, blockCount := range []int64{largeAreaBlocks, 1} {
-			requireNoError(c.writeBlocks(c.primary, coldVolume, 0, blockCount))
+			err := c.writeBlocks(c.primary, coldVolume, 0, blockCount)
+			require(errors.Is(err, block.ErrNoSpace), "a write of %d blocks ended with %v", blockCount, err)
 		}
 		require(c.record.Degraded, "the peer was readmitted before the read")
 		requireNoError(c.readColdBlock(0))
+		peerContent := c.Hosts[c.secondary].Disk.GetCurrentBlock(coldPath, 0)
+		require(bytes.Equal(peerContent, disk.GetCurrentBlock(coldPath, 0)), "the peer lacks the version that the read has returned")
 		c.requireRecovery()
-		requireNoError(c.readColdBlock(0))
-		c.requireIdentical(coldVolume, 0, largeAreaBlocks)
 	})
 }
 

@@ -148,9 +148,8 @@ func TestSplitWriteFailsIfBothNodesLoseOnePart(t *testing.T) {
 		for _, host := range c.Hosts {
 			host.Disk.SetBlock(coldPath, 1, nil)
 		}
-		c.isExempt = [2]bool{true, true}
 		require(c.RunUntil(recoveryTimeout, func() bool { return *isFirstDone }), "the first write was never answered")
-		require(requests[0].Err != nil || c.readColdBlock(1) != nil, "the first write is served without its last block")
+		require(requests[0].Err != nil, "the first write was acknowledged without its last block")
 	})
 }
 

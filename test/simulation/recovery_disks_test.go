@@ -151,6 +151,9 @@ func (c *scenario) breakDisk(id block.NodeID, kind string) {
 		disk.Faults.WriteErrorRate = 1
 	case "sync-errors":
 		disk.Faults.SyncErrorRate = 1
+	case "image-sync-errors":
+		disk.Faults.PathSuffix = ".img"
+		c.breakDisk(id, "sync-errors")
 	case "hung":
 		disk.SetHung(true)
 	case "full":
@@ -190,7 +193,7 @@ func TestFullDiskIsSourceRatherThanFailedOne(t *testing.T) {
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
 		c.breakDisk(c.primary, "full")
 		c.startAllocatingWrite()
-		c.waitUntil(time.Second, "outdated", c.hasOutdatedReplica)
+		c.waitUntil(time.Second, "disconnected", func() bool { return !c.getStatus(c.secondary).PeerConnected })
 		c.breakDisk(c.secondary, "sync-errors")
 		c.Witness.SetDown(false) // The secondary's takeover begins with a sync.
 		c.Network.Cut()
@@ -201,7 +204,7 @@ func TestFullDiskIsSourceRatherThanFailedOne(t *testing.T) {
 }
 
 func TestOneBadDiskIsExcluded(t *testing.T) {
-	for _, kind := range []string{"write-errors", "sync-errors", "hung"} {
+	for _, kind := range []string{"write-errors", "sync-errors", "image-sync-errors", "hung", "full"} {
 		t.Run(kind, func(t *testing.T) {
 			runForEachRole(t, func(c *scenario, faultyNode block.NodeID) {
 				c.breakDisk(faultyNode, kind)
@@ -254,8 +257,8 @@ func TestTwoBadDisksRecover(t *testing.T) {
 	}
 }
 
-// A restarted primary that cannot copy from its secondary keeps the record open, and is outdated from the block's first read on.
-func TestPrimaryThatCannotCatchUpServesPeersCopy(t *testing.T) {
+// A restarted primary that cannot copy from its secondary keeps the record open, and gives up its role at the block's first read.
+func TestSecondaryTakesOverFromPrimaryThatCannotCatchUp(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.isIdle = true
 		c.RunFor(100 * time.Millisecond)
@@ -266,10 +269,13 @@ func TestPrimaryThatCannotCatchUpServesPeersCopy(t *testing.T) {
 			return slices.Max(c.Hosts[c.secondary].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), areaBlocks)) != 0
 		})
 		c.crashAndRestart(c.primary)
-		c.awaitInSyncState()
-		requireNoError(c.readMissedBlock())
-		require(c.record.Primary == c.primary && c.hasOutdatedReplica(), "the record is %+v", c.record)
-		c.requireMissedBlockIsCopied()
+		c.awaitInSync()
+		a := c.nodes[c.primary].attachments[volumeNames[0]]
+		a.Executor.Post(func() {
+			c.submit(a, &block.Request{Op: block.OpRead, Offset: areaBlocks * block.Size, Length: block.Size}, func() {})
+		})
+		c.awaitSoleServer(c.secondary, 14*time.Second)
+		c.requireRecovery()
 	})
 }
 

@@ -205,8 +205,8 @@ func TestVerifyRunReportsOfflineVolume(t *testing.T) {
 		c.configure = func(options *pair.Options) { options.Files = deniedPathFileSystem{options.Files, coldPath} }
 		c.stopAndWait(c.primary)
 		c.start(c.primary)
-		c.awaitInSyncState()
-		c.requireProblems(c.primary, "cannot open its image")
+		c.awaitInSync()
+		require(containsPhrase(c.getStatus(c.primary).Problems, "is offline"), "the volume is not offline")
 		startedAt := c.getStatus(c.primary).Verify.OldestUncompared
 		for _, id := range bothNodes {
 			var result admin.ScanResult

@@ -361,7 +361,7 @@ func TestImageThatCannotBeOpenedLosesNoWrite(t *testing.T) {
 		r := startCheckedRun(s)
 		restartWithoutImage := func(id block.NodeID) {
 			r.endProcess(id)
-			lacksImage[id], r.oracle.nodes[id].hadDiskError = true, true
+			lacksImage[id] = true
 			r.restart(id)
 			lacksImage[id] = false
 		}

@@ -3,6 +3,7 @@ package volumes
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -35,8 +36,12 @@ func TestSecondaryKeepsMetadataOfLateImage(t *testing.T) {
 			if kind == "linked image" {
 				require.NoError(t, os.Symlink(p.GetPath(nodeB, "unmounted/vm00.img"), path))
 			}
+			countConnections := func() int {
+				return strings.Count(pairtest.ReadText(p.GetPath(nodeB, "node.log")), "connected to the peer")
+			}
+			earlierCount := countConnections()
 			p.StartNodes(nodeB)
-			awaitProblem(p, nodeB, "has one copy, because this node cannot open its image")
+			p.WaitUntil("a merge has failed", func() bool { return countConnections() >= earlierCount+2 })
 			require.Equal(t, expected, listMetadata())
 			require.NoError(t, os.RemoveAll(path))
 			require.NoError(t, os.Rename(path+".absent", path))

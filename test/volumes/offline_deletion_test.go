@@ -35,8 +35,7 @@ func (c *offlineCase) deleteOnceReleased() {
 func TestOfflineVolumeOfRunningVMIsNotDeleted(t *testing.T) {
 	c := startOfflineCase(t)
 	killHypervisor := c.startHypervisor(nodeA)
-	c.restartWithoutImage()
-	c.requireOtherVolumeServed(admin.InSync)
+	c.restartWithoutImage(admin.Resyncing, admin.InSync)
 	c.RequireRefusal(nodeA, "is attached to the VM", "volume", "delete", "old")
 	require.True(t, findVolume(c.Pair, nodeA, "old").Attached)
 
@@ -51,8 +50,7 @@ func TestOfflineVolumeOfVMOnTheSecondaryIsNotDeleted(t *testing.T) {
 	c.MakePrimary(nodeA)
 	c.KillNodes(nodeB)
 	c.AwaitDegraded(nodeA)
-	c.restartWithoutImage()
-	c.requireOffline(admin.Degraded)
+	c.restartWithoutImage(admin.Degraded)
 	c.RequireRefusal(nodeA, "a client of the other node", "volume", "delete", "old") // Node b has yet to report.
 
 	c.StartNodes(nodeB)

@@ -3,12 +3,12 @@ package volumes
 import (
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/test/pairtest"
 )
@@ -41,59 +41,42 @@ func (c *offlineCase) writeWithoutFlush() {
 	}
 }
 
-// restartWithoutImage kills node a, which returns without its image of old.
-func (c *offlineCase) restartWithoutImage() {
+// restartWithoutImage kills node a, and requires that it then serves vm00 but not old.
+func (c *offlineCase) restartWithoutImage(expectedStates ...admin.State) {
 	c.KillNodes(nodeA)
 	require.NoError(c.t, os.Rename(c.path, c.path+".moved"))
 	c.StartNodes(nodeA)
+	c.requireOtherVolumeServed(expectedStates...)
 }
 
-func (c *offlineCase) requireOtherVolumeServed(expectedState admin.State) {
-	c.WaitUntil("node a serves in the expected state", func() bool {
+func (c *offlineCase) requireOtherVolumeServed(expectedStates ...admin.State) {
+	awaitProblem(c.Pair, nodeA, "volume old is offline")
+	c.WaitUntil("node a serves in an expected state", func() bool {
 		status := c.GetStatus(nodeA)
-		return status.Serving && status.State == expectedState
+		return status.Serving && slices.Contains(expectedStates, status.State)
 	})
 	data := pairtest.GenerateData(3, 1<<20)
 	c.WriteVolume(nodeA, "vm00", 0, data)
 	c.RequireContent(nodeA, "vm00", 0, data)
-	c.RunCommand(nodeA, 1, "status", "--check")
-}
-
-// requireOffline requires that node a serves vm00, but not old.
-func (c *offlineCase) requireOffline(expectedState admin.State) {
-	awaitProblem(c.Pair, nodeA, "volume old is offline")
-	c.requireOtherVolumeServed(expectedState)
 	_, err := net.Dial("unix", c.GetPath(nodeA, "vhost/old.sock"))
 	require.Error(c.t, err, "the offline volume accepts a guest")
-}
-
-// requireOneCopy requires that vm00 has two copies, and that primary serves old from the image of node b.
-func (c *offlineCase) requireOneCopy(primary block.NodeID) {
-	awaitProblem(c.Pair, nodeA, "volume old has one copy, because this node cannot open its image")
-	awaitProblem(c.Pair, nodeB, "volume old has one copy")
-	if primary == nodeA {
-		c.requireOtherVolumeServed(admin.InSync)
-	}
-	c.RequireContent(primary, "old", 0, c.content)
-	copy(c.content, pairtest.GenerateData(4+uint64(primary), 4<<10))
-	c.WriteVolume(primary, "old", 0, c.content[:4<<10])
+	c.RunCommand(nodeA, 1, "status", "--check")
 }
 
 // requireRecovery returns the image, and requires that both nodes then hold every write.
 func (c *offlineCase) requireRecovery() {
 	require.NoError(c.t, os.Rename(c.path+".moved", c.path))
-	primary := c.AwaitInSync()
+	primary := c.RestartNodes(syscall.SIGTERM, nodeA)
 	c.RequireContent(primary, "old", 0, c.content)
 	requireImage(c.t, c.Pair, c.path, c.content)
 	requireImage(c.t, c.Pair, c.GetImagePath(nodeB, "old"), c.content)
 	c.RunScan(primary, 0, "verify", "run")
 }
 
-func TestKilledPrimaryServesOfflineVolumeFromPeersImage(t *testing.T) {
+func TestKilledPrimaryServesItsOtherVolumesAlthoughOfflineImageHasUnsyncedWrites(t *testing.T) {
 	c := startOfflineCase(t)
 	c.writeWithoutFlush()
-	c.restartWithoutImage()
-	c.requireOneCopy(nodeA)
+	c.restartWithoutImage(admin.Resyncing, admin.InSync) // It is in sync if a checkpoint has preceded the kill.
 	c.requireRecovery()
 	requireClean(t, c.Pair)
 }
@@ -102,10 +85,12 @@ func TestPeerServesOfflineVolumeAfterSwitchover(t *testing.T) {
 	c := startOfflineCase(t)
 	copy(c.content, pairtest.GenerateData(2, 1<<20))
 	c.WriteVolume(nodeA, "old", 0, c.content[:1<<20])
-	c.restartWithoutImage()
-	c.requireOneCopy(nodeA)
-	c.RunCommand(nodeA, 0, "switchover")
-	c.requireOneCopy(nodeB)
+	c.restartWithoutImage(admin.InSync)
+	c.StartCommand(nodeA, "switchover") // It returns only once the pair is in sync again, or after a timeout.
+	c.AwaitDegraded(nodeB)
+	c.RequireContent(nodeB, "old", 0, c.content)
+	copy(c.content, pairtest.GenerateData(4, 4<<10))
+	c.WriteVolume(nodeB, "old", 0, c.content[:4<<10])
 	c.requireRecovery()
 }
 
@@ -114,17 +99,16 @@ func TestPeerThatLacksWritesOfOfflineVolumeIsNotReadmitted(t *testing.T) {
 	c.StopNodes(syscall.SIGTERM, nodeB)
 	c.AwaitDegraded(nodeA)
 	c.writeWithoutFlush()
-	c.restartWithoutImage()
-	c.requireOffline(admin.Degraded)
+	c.restartWithoutImage(admin.Degraded)
 	c.StartNodes(nodeB)
-	c.requireOffline(admin.Resyncing)
+	c.requireOtherVolumeServed(admin.Resyncing)
 	require.False(t, c.GetStatus(nodeA).WouldTakeOver)
 	c.RequireRefusal(nodeA, "needs an in-sync pair", "switchover")
 	c.requireRecovery()
 	requireClean(t, c.Pair)
 }
 
-func TestPrimaryServesAllVolumesAfterOutageOfBothNodes(t *testing.T) {
+func TestPrimaryServesItsOtherVolumesAfterOutageOfBothNodes(t *testing.T) {
 	c := startOfflineCase(t)
 	c.writeWithoutFlush()
 	c.KillNodes(nodeA, nodeB)
@@ -132,6 +116,6 @@ func TestPrimaryServesAllVolumesAfterOutageOfBothNodes(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.LoadConfig(nodeA).VolatileDirectory()))
 	require.NoError(t, os.RemoveAll(c.LoadConfig(nodeB).VolatileDirectory()))
 	c.StartNodes(nodeA, nodeB)
-	c.requireOneCopy(nodeA)
+	c.requireOtherVolumeServed(admin.Resyncing, admin.InSync) // It is in sync if a checkpoint has preceded the outage.
 	c.requireRecovery()
 }

@@ -54,13 +54,13 @@ func TestPrimaryServesItsOtherVolumesIfOneImageCannotBeOpened(t *testing.T) {
 	require.NoError(t, os.Rename(path, path+".moved"))
 	p.RequireRefusal(nodeA, "volume old: access "+path, "node", "--check")
 	p.StartNodes(nodeA)
-	awaitProblem(p, nodeA, "volume old has one copy, because this node cannot open its image")
+	awaitProblem(p, nodeA, "volume old is offline")
 	p.WaitUntil("node a serves with its peer", func() bool {
 		status := p.GetStatus(nodeA)
 		return status.Serving && status.State == admin.InSync
 	})
 	p.WriteVolume(nodeA, "vm00", 0, data)
-	p.RequireContent(nodeA, "old", 0, data)
+	require.NoFileExists(t, p.GetPath(nodeA, "vhost/old.sock"))
 	p.RunCommand(nodeA, 1, "status", "--check")
 
 	require.NoError(t, os.Rename(path+".moved", path))

@@ -82,11 +82,16 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	if err := s.Run(t, func(t *task.Task) error { return p.dialLink(t, s) }); err != nil {
 		return err
 	}
+	if !s.IsReady() {
+		needsSource := func(v *volume) bool { return !joins[v].AreBothCurrent() }
+		s.defersComparison = p.isExclusionBlocked(s) && !slices.ContainsFunc(volumes, needsSource)
+	}
 	for _, v := range volumes {
 		link, join := s.link, joins[v]
 		v.linkedIn = s
-		// Two offline images cannot be compared.
-		isDeferred := v.IsOffline() && join.AreBothCurrent() || v.entry.HasNoSource() || v.isCreationPaused() // No guest has used the latter.
+		// An offline image cannot be compared. That keeps the pair from being in sync only if either node may lack a write.
+		isDeferred := (v.IsOffline() || s.defersComparison && !s.IsReady()) && join.AreBothCurrent()
+		isDeferred = isDeferred || v.entry.HasNoSource() || v.isCreationPaused() // No guest has used those.
 		v.Post(func() {
 			v.AttachPrimary(link, join)
 			if isDeferred {
@@ -95,6 +100,14 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		})
 	}
 	return nil
+}
+
+// isExclusionBlocked reports that a disk has failed, and that the other node has rebooted, so it may exclude nobody before
+// a resync has ended. The guest's write that has ended the previous session would end this one before that.
+func (p *Pair) isExclusionBlocked(s *session) bool {
+	f, self := &p.faults, p.options.Self
+	hasPeerFailed := f.peerFault == peerDiskFailed || f.peerFault == peerDiskFull
+	return (f.diskErr != nil && !s.wasUpToDate[self.Peer()] || hasPeerFailed && !s.wasUpToDate[self]) && !faultpoint.IsActive("failed-write-ends-each-resync")
 }
 
 // handlePrepare is the secondary's part of linkVolumes.
@@ -179,7 +192,6 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, own, other 
 		if record := p.machine.GetState().Record; record.IsForced {
 			joins[v] = joins[v].AfterPromotion(record.Primary == self)
 		}
-		joins[v] = joins[v].WithOfflineImages()
 	}
 	err := p.runInSession(t, s, volumes, func(t *task.Task, v *volume) error { return v.JoinPeer(t, joins[v]) })
 	p.applyConditions()
@@ -188,9 +200,9 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, own, other 
 		return nil, errors.Join(err, s.Err())
 	}
 	for _, v := range volumes {
-		if !joins[v].HasSource() && v.IsOutdated() {
+		if !joins[v].HasSource() && v.awaitsExcludedSource() { // The other volumes keep being served.
 			return nil, fmt.Errorf("the peer has lost the latest writes of volume %s, which this node lacks too: restore the peer's files, "+
-				"or follow the advice in this node's status", v.entry.Name)
+				"or copy %s, delete the volume, and import the copy", v.entry.Name, v.imagePath)
 		}
 		if !joins[v].HasSource() {
 			if s.plan.IsAuthority[self] {

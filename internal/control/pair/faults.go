@@ -36,9 +36,6 @@ type faults struct {
 	diskStall                store.Stall
 	slowDisk, slowPeer       slowMeter
 
-	// aloneSince is when the node began to serve without its peer, or else now.
-	aloneSince time.Duration
-
 	// The rest describes the time since the latest resync.
 	diskErr error
 	wasSlow bool
@@ -126,11 +123,9 @@ func (f *faults) getDiskFault() peer.DisconnectReason {
 func (p *Pair) clearFaults() {
 	p.faults.diskErr, p.faults.peerFault = nil, ""
 	p.faults.wasSlow, p.slowCopy.rejoinDelay = false, 0
-	p.faults.clearImageFaults(p.Now())
+	p.faults.fullAt, p.faults.clearedAt = 0, p.Now()
 	p.connector.ResetFailureDelay()
 }
-
-func (f *faults) clearImageFaults(now time.Duration) { f.fullAt, f.clearedAt = 0, now }
 
 // listProblems returns what prevents a failover, causes first.
 func (p *Pair) listProblems() []string {
@@ -168,20 +163,32 @@ func markAsEarlier(problems []string) (marked []string) {
 	return marked
 }
 
+// listImageFailures names the images that have failed since the latest resync. On a node that is in use, that expires.
+func (p *Pair) listImageFailures() (problems []string) {
+	since := p.faults.clearedAt
+	if p.machine.IsInSync() || p.policy.Serve {
+		since = max(since, p.Now()-fullDiskPeriod)
+	}
+	for _, v := range p.volumes {
+		switch failure := v.Replica.Image.GetLatestError(); {
+		case failure == nil || failure.Time <= since || v.IsOffline():
+		case replication.IsNoSpace(failure):
+			problems = append(problems, fmt.Sprintf("this node's disk is full, and its image of volume %s has failed a write (%s): free space or grow it",
+				v.entry.Name, v.imagePath))
+		default:
+			problems = append(problems, fmt.Sprintf("this node's image of volume %s has failed a write (%s: %v): check the disk, or replace the image",
+				v.entry.Name, v.imagePath, failure))
+		}
+	}
+	return problems
+}
+
 // addFaults adds the faults that do not prevent a failover.
 func (p *Pair) addFaults(status *admin.Status) {
 	p.addSlowCopy(status)
 	p.addRoleReturn(status)
-	for _, v := range p.volumes {
-		failure := v.Replica.Image.GetLatestError()
-		isRecent := failure != nil && failure.Time > max(p.faults.clearedAt, p.Now()-fullDiskPeriod)
-		if isRecent && p.faults.diskErr == nil && !v.IsOutdated() && !v.IsOffline() && !replication.IsNoSpace(failure) {
-			status.Problems = slices.Insert(status.Problems, 0, fmt.Sprintf(
-				"this node's image of volume %s has failed a write within the last minute (%s: %v): check the disk",
-				v.entry.Name, v.imagePath, failure))
-		}
-	}
-	if p.wasRecentlyFull() && p.machine.IsInSync() && !slices.ContainsFunc(p.volumes, (*volume).IsOutdated) {
+	status.Problems = slices.Insert(status.Problems, 0, p.listImageFailures()...)
+	if p.wasRecentlyFull() && p.machine.IsInSync() {
 		status.Problems = slices.Insert(status.Problems, 0, "this node's disk is full, and guests' writes have failed within the last minute: free space on both nodes")
 	}
 	if age := p.faults.diskStall.OldestAge; age > p.options.DiskTimeout && !p.isDiskStalled() {

@@ -50,8 +50,7 @@ func (p *Pair) Start(t *task.Task) error {
 	p.lastTick = p.Now()
 	p.connector.Start()
 	for _, background := range []func(*task.Task){
-		p.runCheckpoints, p.runHousekeeping, p.runProbes, p.runRetries, p.runDeferredComparisons, p.runOutdatedResyncs,
-		p.runCheckpointPublisher,
+		p.runCheckpoints, p.runHousekeeping, p.runProbes, p.runRetries, p.runDeferredComparisons, p.runCheckpointPublisher,
 	} {
 		p.Go(background)
 	}

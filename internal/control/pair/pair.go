@@ -306,15 +306,14 @@ func (p *Pair) applyPolicy(now time.Duration) {
 	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
 	policy.PublishesFlushes = policy.IsSoleAuthority && p.machine.GetState().Record.Degraded && !p.options.HasLocalDegradedFlush
 	policy.Serve = policy.Serve && p.log.isStarted && p.catalog.IsTrusted()
+	if s := p.session; s != nil && s.defersComparison && !p.machine.IsInSync() {
+		policy.Serve = false
+	}
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
 		p.unwritableSince = now
 	}
-	if !policy.Serve || p.machine.HasSession() && p.session.IsReady() {
-		p.faults.aloneSince = now
-	}
-	policy.HasLostPeer = now > p.faults.aloneSince+p.options.IOHoldTimeout
 	// The requests of the VMs from before a forced promotion must not complete after it.
 	isBeingPromoted := p.machine.HasWonPromotion() && p.machine.GetState().Defect != membership.NoDefect
 	policy.IsDeposed = !p.machine.IsPrimary() || p.stopping && p.session == nil || isBeingPromoted

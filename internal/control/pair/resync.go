@@ -2,7 +2,6 @@ package pair
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -85,7 +84,7 @@ func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastA
 // scanUnsyncedHoles reconciles the blocks that free space on the peer, in all volumes. The first copy that does not fit ends the session.
 func (p *Pair) scanUnsyncedHoles(t *task.Task, s *session, statistics *scan.Statistics) error {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.entry.Provisioning == admin.Thick })
-	spec := scan.Spec{Selection: scan.UnsyncedHoles, IncludesOutdated: true, Job: replication.Job{Seed: p.options.Random.Uint64()}}
+	spec := scan.Spec{Selection: scan.UnsyncedHoles, Job: replication.Job{Seed: p.options.Random.Uint64()}}
 	return p.scanComparable(t, s, volumes, spec, statistics)
 }
 
@@ -104,13 +103,10 @@ func (p *Pair) skipHoles(t *task.Task, s *session, statistics *scan.Statistics) 
 // scanComparable runs spec on those of volumes that can be compared, and leaves unsettled blocks to a later scan.
 func (p *Pair) scanComparable(t *task.Task, s *session, volumes []*volume, spec scan.Spec, statistics *scan.Statistics) error {
 	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		if !v.isComparable() || s == nil && v.IsOutdated() {
+		if !v.isComparable() {
 			return nil
 		}
-		if err := p.scanVolume(t, s, v, spec, statistics); !errors.Is(err, replication.ErrOutdated) {
-			return scan.IgnoreUnsettled(err)
-		}
-		return nil // runOutdatedResyncs takes over.
+		return scan.IgnoreUnsettled(p.scanVolume(t, s, v, spec, statistics))
 	})
 }
 
@@ -167,16 +163,12 @@ func (p *Pair) finishResync(t *task.Task, s *session) error {
 func (p *Pair) countUnsynced(t *task.Task) int64 {
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
 		var count int64
-		var hasDeferred, hasProgress, isOutdated bool
+		var hasDeferred, hasProgress bool
 		err := p.runOnVolume(t, v, func(*task.Task) error {
 			count, hasDeferred, hasProgress = v.CountUnsynced(), v.HasDeferred(), v.HasProgress()
-			isOutdated = v.IsMirroringOutdated()
 			return nil
 		})
-		if v.outdated.missedCount = 0; isOutdated {
-			v.outdated.missedCount = count
-		}
-		if isOutdated || v.isAdoptionPaused() || v.isCreationPaused() {
+		if v.isAdoptionPaused() || v.isCreationPaused() {
 			count, hasDeferred = 0, false
 		}
 		v.unsyncedCount, v.hasDeferred, v.hasProgress = count, hasDeferred, hasProgress

@@ -92,11 +92,11 @@ func (p *Pair) detectLogRollback(syncedPositions map[uint64]uint64) {
 }
 
 // applyConditions keeps the node from serving without its peer while a volume that guests
-// may have used lacks acknowledged writes. One that is outdated, or offline after a promotion, concerns no other.
+// may have used lacks acknowledged writes. One that is offline for that reason concerns no other.
 func (p *Pair) applyConditions() {
 	for _, v := range p.volumes {
 		switch {
-		case v.IsCurrent() || v.IsOutdated() || v.entry.ReadySize == 0 || v.lacksFirstCopy() || faultpoint.IsActive("ignore-volume-health"):
+		case v.IsCurrent() || v.awaitsExcludedSource() || v.entry.ReadySize == 0 || v.lacksFirstCopy() || faultpoint.IsActive("ignore-volume-health"):
 		case v.Replica.GetCondition() == volumestate.RolledBack && p.machine.IsPrimary() && p.machine.GetState().Record.Degraded:
 			p.machine.MarkOutdated()
 		default:

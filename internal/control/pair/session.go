@@ -26,6 +26,10 @@ type session struct {
 	comparedState *membership.State
 	// listed says which nodes the record listed as in sync when they connected.
 	listed [2]bool
+	// wasUpToDate says which nodes could have excluded the other when they connected.
+	wasUpToDate [2]bool
+	// defersComparison means that the resync compares nothing, and that guests wait for its end.
+	defersComparison bool
 	// link is nil until the first use.
 	link *replication.Link
 	// sentHost and peerHost are nil until the first notification in that direction.
@@ -128,7 +132,7 @@ func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hel
 		return err
 	}
 	for _, hello := range []membership.Hello{sent.Membership, received.Membership} {
-		s.listed[hello.Node] = hello.IsListed()
+		s.listed[hello.Node], s.wasUpToDate[hello.Node] = hello.IsListed(), hello.Replica == membership.UpToDate
 	}
 	p.peerCheckpointFloor = received.Membership.State.Checkpoint
 	p.logger.Info("connected to the peer", "authorities", s.plan.IsAuthority)

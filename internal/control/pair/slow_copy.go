@@ -2,7 +2,6 @@ package pair
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"twindisk/internal/base/task"
@@ -142,7 +141,7 @@ func (p *Pair) mayDropCopy(s *session, behind lag.Copy, finding lag.Finding) boo
 
 // mayResign reports that either node could serve all volumes alone.
 func (p *Pair) mayResign(s *session) bool {
-	return p.machine.IsInSync() && p.canRecordHandover(s) && !slices.ContainsFunc(p.volumes, (*volume).hasOutdatedReplica)
+	return p.machine.IsInSync() && p.canRecordHandover(s)
 }
 
 // resign ends the session because of this node's disk. The peer of a primary then takes over without a timeout.

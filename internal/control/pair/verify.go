@@ -53,11 +53,6 @@ func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation admin.Opera
 		}
 		defer end()
 	}
-	if spec.AcceptsLoss && p.policy.IsStandalone {
-		if err := p.acceptOutdated(t, spec); err != nil {
-			return admin.ScanResult{}, err
-		}
-	}
 	return p.verifier.Repair(t, spec, operation)
 }
 
@@ -77,11 +72,11 @@ func (n verifiedNode) GetState() verify.State {
 }
 
 func (n verifiedNode) ListVolumes() []verify.Volume {
-	return n.listVolumes(func(v *volume) bool { return v.isAvailable() && !v.hasOutdatedReplica() })
+	return n.listVolumes((*volume).isAvailable)
 }
 
 func (n verifiedNode) ListOfflineVolumes() []verify.Volume {
-	return n.listVolumes(func(v *volume) bool { return v.IsOffline() || v.lacksFirstCopy() || v.hasOutdatedReplica() })
+	return n.listVolumes(func(v *volume) bool { return v.IsOffline() || v.lacksFirstCopy() || v.awaitsExcludedSource() })
 }
 
 func (n verifiedNode) listVolumes(isIncluded func(*volume) bool) []verify.Volume {

@@ -144,9 +144,8 @@ func (v *volume) ReopenImage(t *task.Task, isReplaced bool) error {
 	if p.applyConditions(); err != nil {
 		return err
 	}
-	if v.offlineCause = nil; !v.IsOutdated() { // Only a connection starts its comparison.
-		p.endSession(errImageReopened)
-	}
+	v.offlineCause = nil
+	p.endSession(errImageReopened) // Only a connection starts its comparison.
 	return nil
 }
 

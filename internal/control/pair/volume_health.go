@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
@@ -15,10 +14,13 @@ import (
 
 // This file keeps the fault of one volume's files from stopping the other volumes.
 
-// isAvailable reports that guests can use the volume. An outdated replica is served from the peer's image.
+// isAvailable reports that guests and scans can use the volume.
 func (v *volume) isAvailable() bool {
-	return v.entry.ReadySize > 0 && (!v.IsOffline() || v.IsOutdated()) && !v.lacksFirstCopy()
+	return v.entry.ReadySize > 0 && !v.IsOffline() && !v.lacksFirstCopy() && !v.awaitsExcludedSource()
 }
+
+// awaitsExcludedSource reports that this node is listed alone, although only its peer has the latest writes of the volume.
+func (v *volume) awaitsExcludedSource() bool { return v.IsOutdated() && v.pair.isListedAlone() }
 
 func (v *volume) IsOffline() bool { return v.offlineCause != nil }
 
@@ -43,10 +45,11 @@ func newLostOriginError(entry catalog.Entry) error {
 		"delete the volume, which keeps both images, and adopt it on a node whose image has the whole content", entry.Name, entry.Origin)
 }
 
-// refuseWithOfflineVolume ends the session of a secondary whose offline image needs more than the writes that it has missed.
+// refuseWithOfflineVolume ends the session of a secondary with an offline image, which could confirm no write.
+// It spares a volume that has no writes, because the primary's image is offline too.
 func (p *Pair) refuseWithOfflineVolume(s *session, volumes []*volume, joins map[*volume]replication.Join) error {
 	for _, v := range volumes {
-		if v.IsOffline() && !joins[v].IsOutdated() && !joins[v].AreBothCurrent() {
+		if v.IsOffline() && (!joins[v].Peer.IsOffline || !joins[v].AreBothCurrent()) {
 			s.Disconnect(peer.DiskFailed)
 			p.connector.DelayReconnect()
 			return fmt.Errorf("volume %s is offline on node %s", v.entry.Name, p.options.Self)
@@ -80,12 +83,13 @@ func (p *Pair) endSession(err error) {
 // addVolumeFaults adds the faults of single volumes to status.
 func (p *Pair) addVolumeFaults(status *admin.Status) {
 	for _, v := range p.volumes {
-		if v.hasOutdatedReplica() {
-			status.Problems = append(status.Problems, p.describeOutdated(v))
-			status.DirtyBytes += v.outdated.missedCount * block.Size
-		} else if v.IsOffline() {
+		if v.IsOffline() {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that, and restart this node if the image is another one",
 				v.entry.Name, v.offlineCause))
+		}
+		if v.awaitsExcludedSource() {
+			status.AddVMProblem(fmt.Sprintf("volume %s is offline, because only node %s has its latest writes: start that node, "+
+				"and make %s writable or replace it. If that node is lost, copy the image, delete the volume, and import the copy", v.entry.Name, p.options.Self.Peer(), v.imagePath))
 		}
 		if v.lacksFirstCopy() {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline, because this node had not finished its first copy: "+

@@ -38,7 +38,6 @@ type volume struct {
 	isUnlinked bool
 	// offlineCause is why the image could not be opened, or nil.
 	offlineCause error
-	outdated     outdatedState
 	// allocatedSize is the length of the thick image's prefix that is known to have no hole, and allocationErr is why it cannot grow.
 	allocatedSize int64
 	allocationErr error

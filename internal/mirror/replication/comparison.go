@@ -29,16 +29,16 @@ type comparison struct {
 	// fragmentReportCount and hasVolumeReport belong to boundFragmentReports.
 	fragmentReportCount int
 	hasVolumeReport     bool
-	// isFirstCopy means that a replica has never held the volume, and has had a blank image.
+	// isFirstCopy means that a replica has never held the volume, and has had a blank image, or that it is outdated.
 	isFirstCopy bool
 	// hasReplacedImage marks the sides whose dirty set has every block for that reason.
 	hasReplacedImage [2]bool
-	// wasOutdated marks the sides whose condition was Outdated at the connection, even if the other is not current.
-	wasOutdated [2]bool
 	// followsPromotion means that an operator has discarded the content of the peer.
 	followsPromotion bool
 	// needsBitmaps means that the peer may lack one of the bitmaps of changed extents.
 	needsBitmaps bool
+	// isFinished means that the resync has ended.
+	isFinished bool
 	// unsynced holds the blocks that may differ, which keep the pair from being in sync.
 	unsynced rangeset.Set
 	// deferred holds the blocks that stay open or dirty beyond the resync, because a copy is unreadable.
@@ -54,11 +54,10 @@ func newComparison(own *replica.Replica, join Join) comparison {
 	c.followsPromotion, c.isFirstCopy = join.followsPromotion, needsFirstCopy(join.Own) || needsFirstCopy(join.Peer)
 	c.hasReplacedImage[local] = join.Own.Condition == volumestate.ImageReplaced
 	c.hasReplacedImage[remote] = join.Peer.Condition == volumestate.ImageReplaced
-	c.wasOutdated = [2]bool{join.Own.Condition == volumestate.Outdated, join.Peer.Condition == volumestate.Outdated}
 	// The peer may have deleted its bitmaps since its summary.
 	bitmaps := own.GetBitmaps()
 	c.needsBitmaps = bitmaps != join.Peer.Bitmaps || !join.AreBothCurrent() && bitmaps != volumestate.Bitmaps{}
-	if join.wereBothCurrent {
+	if join.haveBothCurrentLogs() {
 		c.listedPosition = join.GetSeriesStart()
 	}
 	c.unsynced.AddSet(sets.Dirty)
@@ -79,7 +78,7 @@ func newComparison(own *replica.Replica, join Join) comparison {
 }
 
 func needsFirstCopy(s *replica.Summary) bool {
-	return s.Condition == volumestate.NeverCopied && !s.HasForeignContent
+	return s.Condition == volumestate.NeverCopied && !s.HasForeignContent || s.Condition == volumestate.Outdated
 }
 
 // isListed reports that one of blocks awaits a comparison.
@@ -110,7 +109,7 @@ func (v *Volume) markCompared(blocks rangeset.Range, isHole bool) {
 
 // overlapsOpenRecord reports that table B has yet to decide one of blocks.
 func (v *Volume) overlapsOpenRecord(blocks rangeset.Range) bool {
-	return !v.isOutdated[local] && v.Replica.GetSets().Open.Overlaps(blocks) || v.comparison.peerOpen.Overlaps(blocks)
+	return v.Replica.GetSets().Open.Overlaps(blocks) || v.comparison.peerOpen.Overlaps(blocks)
 }
 
 // isUndecided reports that blocks must be compared before a guest may see them.

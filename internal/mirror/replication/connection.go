@@ -35,8 +35,6 @@ type Join struct {
 	// IsUnused means that no guest has used the volume, so no replica lacks a write.
 	IsUnused         bool
 	followsPromotion bool
-	// wereBothCurrent is haveBothCurrentLogs before WithOfflineImages.
-	wereBothCurrent bool
 	// discardedPosition is the PeerPosition that AfterPromotion has removed.
 	discardedPosition replica.Position
 }
@@ -54,11 +52,11 @@ func getRole(own, peer *replica.Summary, isListed bool) recovery.PeerRole {
 
 func (j Join) getRoles() [2]recovery.PeerRole {
 	roles := [2]recovery.PeerRole{local: getRole(j.Own, j.Peer, j.IsListed), remote: getRole(j.Peer, j.Own, j.IsPeerListed)}
-	isReplaced := j.findBesideCurrent(volumestate.OutdatedAndReplaced)
-	for s, isOutdated := range j.findOutdated() {
-		if isOutdated || isReplaced[s] {
-			roles[side(s).getOpposite()] = recovery.PeerListed
-		}
+	if j.IsListed && isSourceOfOutdated(j.Peer, j.Own) {
+		roles[remote] = recovery.PeerListed
+	}
+	if j.IsPeerListed && isSourceOfOutdated(j.Own, j.Peer) {
+		roles[local] = recovery.PeerListed
 	}
 	if roles[local] == recovery.PeerListed || roles[remote] == recovery.PeerListed {
 		return roles
@@ -74,6 +72,13 @@ func (j Join) getRoles() [2]recovery.PeerRole {
 		roles[remote] = recovery.PeerListed
 	}
 	return roles
+}
+
+// isSourceOfOutdated reports that source has every acknowledged write even if its node is excluded, provided that the node
+// of target is listed. No write was acknowledged without source since target became outdated.
+func isSourceOfOutdated(source, target *replica.Summary) bool {
+	hasConditions := source.Condition == volumestate.Current && target.Condition == volumestate.Outdated
+	return hasConditions && !source.IsRolledBack(target) && !target.IsRolledBack(source)
 }
 
 // HasSource reports that a replica is known to hold every acknowledged write.
@@ -125,13 +130,10 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 			v.shared.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "volume", v.name)
 		}
 		err = v.SetCondition(t, volumestate.RolledBack)
-	case join.AreBothCurrent(), join.wereBothCurrent:
+	case join.haveBothCurrentLogs():
 		err = v.Replica.Adopt(t, join.Peer)
 	default:
 		err = v.Replica.CloseUnprovenRecords(t)
-	}
-	if err == nil {
-		err = v.joinOutdated(t, join)
 	}
 	if err == nil {
 		v.resolvePayloads(t, join)
@@ -153,7 +155,7 @@ func (v *Volume) JoinPeer(t *task.Task, join Join) (err error) {
 func (v *Volume) SetCondition(t *task.Task, condition volumestate.Condition) error {
 	v.primary.restart()
 	v.awaitPreviousLink(t)
-	err := v.storeCondition(t, condition)
+	err := v.Replica.SetCondition(t, condition)
 	v.resume()
 	return err
 }
@@ -245,8 +247,8 @@ func (v *Volume) saveCompared(t *task.Task, c *caller, compared *rangeset.Set) e
 		return errLinkLost
 	}
 	compared.RetainSet(&v.comparison.compared)
-	position, err := v.advancePeer(t, c, 0)
-	if err != nil {
+	position, attachment := v.reservePosition(), v.Replica.GetAttachment() // A sole node may have changed it since its summary.
+	if _, err := c.run(t, wire.Header{Type: wire.Advance, Position: position}, nil, attachment[:]); err != nil {
 		return err
 	}
 	if c.isDetached() {
@@ -257,21 +259,10 @@ func (v *Volume) saveCompared(t *task.Task, c *caller, compared *rangeset.Set) e
 	}
 	v.comparison.compared.RemoveSet(compared)
 	compared.RetainSet(v.Replica.GetSets().Dirty)
-	if v.hasOutdatedReplica() { // It may have missed a later write.
-		compared.RemoveSet(&v.comparison.unsynced)
-	}
 	for run := range compared.Runs(v.GetBlocks()) {
 		v.Replica.ClearDirty(run)
 	}
 	return v.handleDiskError(v.Replica.Advance(t, position))
-}
-
-// advancePeer has the peer store a new position, and the argument of a wire.Advance.
-func (v *Volume) advancePeer(t *task.Task, c *caller, argument uint64) (replica.Position, error) {
-	header := wire.Header{Type: wire.Advance, Position: v.reservePosition(), Argument: argument}
-	attachment := v.Replica.GetAttachment() // A sole node may have changed it since its summary.
-	_, err := c.run(t, header, nil, attachment[:])
-	return header.Position, err
 }
 
 // reservePosition returns the position of a request that is sent or logged before the next write.
@@ -294,16 +285,8 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 			return err
 		}
 	}
-	t.WaitUntil(&v.changed, func() bool { return !v.isOutdating })
-	if !faultpoint.IsActive("resync-ends-during-outdating") {
-		v.conditionLock.Lock(t)
-		defer v.conditionLock.Unlock()
-	}
-	if v.hasOutdatedReplica() {
-		return nil // Only ReadmitReplica ends that.
-	}
 	if v.caller != nil {
-		v.comparison.roles = [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed}
+		v.comparison.roles, v.comparison.isFinished = [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed}, true
 	}
 	if v.Replica.GetCondition() == volumestate.Current {
 		return nil

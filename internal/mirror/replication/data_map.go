@@ -2,7 +2,6 @@ package replication
 
 import (
 	"twindisk/internal/base/block"
-	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
@@ -88,9 +87,6 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	switch {
 	case !localOnly && c.isDetached():
 		return Layout{}, errLinkLost
-	case !localOnly && (v.hasOutdatedReplica() || v.isOutdating) && !faultpoint.IsActive("hole-hides-missed-write"):
-		// A write since the maps may have reached only one node, so only a job may compare these blocks.
-		layout.Data.AddSet(v.collectUncompared(layout.Covered))
 	case !localOnly:
 		v.acceptHoles(layout, own.HasUnknownSums || peer.HasUnknownSums)
 	}

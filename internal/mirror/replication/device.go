@@ -47,9 +47,7 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 	op.claim.Size = 0
 	if request.Op == block.OpFlush {
 		op.header.Type = wire.Flush
-		if !op.isSharedFlush() {
-			v.account.ResetWindow()
-		}
+		v.account.ResetWindow()
 		return op
 	}
 	op.header.Blocks = block.FindBlocks(request.Offset, request.Length)
@@ -209,7 +207,7 @@ func (v *Volume) completePart(op *operation, err error) {
 		v.completedCosts[op.request.Op] += lag.GetCost(op.request.Length)
 	}
 	switch {
-	case op.err == nil && op.needsFlush() && !faultpoint.IsActive("fua-without-flush"):
+	case op.err == nil && op.isFUA && !faultpoint.IsActive("fua-without-flush"):
 		v.completeFUA(op)
 	case op.err == nil && op.needsRecovery():
 		v.Go(func(t *task.Task) { v.completeAfterRecovery(t, op) })
@@ -218,12 +216,6 @@ func (v *Volume) completePart(op *operation, err error) {
 	default:
 		v.resolveReports(op)
 	}
-}
-
-// needsFlush also reports a write of which only the secondary's copy counts, so that must first close its record.
-func (op *operation) needsFlush() bool {
-	isWrite := op.request.Op == block.OpWrite || op.request.Op == block.OpZero
-	return op.isFUA || isWrite && op.volume.isOutdated[local] && !faultpoint.IsActive("acknowledge-before-close")
 }
 
 // resolveReports acknowledges op, once the reports that it has made obsolete are resolved.
@@ -294,9 +286,7 @@ func (v *Volume) listExtents(t *task.Task, op *operation) {
 	// A block that is copied from the peer while the map is made may be neither in the map nor uncompared afterwards.
 	data := v.collectUncompared(op.header.Blocks)
 	dataMap, err := v.mapLocal(t, op.header.Blocks)
-	if err != nil && v.isOutdated[local] {
-		dataMap = datamap.Map{End: op.header.Blocks.First}
-	} else if err != nil {
+	if err != nil {
 		v.complete(op, block.ErrIO)
 		return
 	}

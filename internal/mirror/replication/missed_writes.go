@@ -18,7 +18,7 @@ var unreadCopy = replica.Copy{Content: checksum.Zero, Stored: checksum.Lost}
 
 // maySkipPeerRead reports that only the local copies remain to be checked, by isMissedWrite.
 func (r *reconciliation) maySkipPeerRead() bool {
-	v, c, blocks := r.volume, &r.volume.comparison, r.job.Blocks
+	c, blocks := &r.volume.comparison, r.job.Blocks
 	if !r.job.ExpectsMissedWrites || r.caller == nil || r.roles[local] != recovery.PeerListed {
 		return false
 	}
@@ -26,7 +26,7 @@ func (r *reconciliation) maySkipPeerRead() bool {
 	isExplained := r.roles[remote] == recovery.PeerUnlisted && !c.hasReplacedImage[local] ||
 		r.roles[remote] == recovery.PeerNoSource && c.isFirstCopy
 	isDiscarded := c.followsPromotion || r.job.Origin != nil || r.overlapsAcceptedLoss()
-	return isExplained && !isDiscarded && !v.hasOutdatedReplica() && c.unsynced.CountRange(blocks) == blocks.Count
+	return isExplained && !isDiscarded && c.unsynced.CountRange(blocks) == blocks.Count
 }
 
 func (r *reconciliation) overlapsAcceptedLoss() bool {

@@ -14,34 +14,27 @@ import (
 // A start or a connection inherits open records, also of acknowledged writes. Under an open record, damage can pass
 // as a torn write. So the first flush applies table B to them before it is acknowledged.
 
-// needsRecovery reports that op is a guest's flush after a start or a connection, or beside an outdated replica.
-// The flush that closes the writes of an outdated primary counts too, since their link may have ended.
+// needsRecovery reports that op is a guest's flush after a start or a connection.
 func (op *operation) needsRecovery() bool {
-	switch v := op.volume; {
-	case op.header.Type != wire.Flush || op.isPrepared:
-		return false
-	case op.request.IsBarrier:
-		return op.isSharedFlush() && v.hasInheritedRecords && !faultpoint.IsActive("shared-flush-skips-inherited-records")
-	default:
-		return v.hasInheritedRecords || v.IsMirroringOutdated()
-	}
+	isGuestFlush := op.header.Type == wire.Flush && !op.request.IsBarrier
+	return isGuestFlush && op.volume.hasInheritedRecords && !faultpoint.IsActive("flush-skips-inherited-records")
 }
 
 // completeAfterRecovery is completePart for a flush that has ended on both nodes, and that holds no lock.
 func (v *Volume) completeAfterRecovery(t *task.Task, flush *operation) {
 	isRefused := func() bool { return v.isAborted(flush) || v.policy.Refusing && !v.isServing() }
-	for !flush.isPrepared && flush.err == nil {
+	for v.hasInheritedRecords && flush.err == nil {
 		t.WaitUntil(&v.changed, func() bool { return v.isServing() || isRefused() })
 		if isRefused() {
 			flush.err = v.getRefusal()
 			break
 		}
 		c := v.caller
-		switch err := v.prepareFlush(t, c); {
+		switch err := v.reconcileOpenRuns(t, v.GetBlocks(), Job{LocalOnly: c == nil}, v.Reconcile); {
 		case isLinkError(err) || v.caller != c:
 			t.Sleep(leasePollInterval)
-		case err == nil:
-			v.hasInheritedRecords, flush.isPrepared = false, true
+		case err == nil || IsNoSpace(err): // An acknowledged write has its space on both nodes.
+			v.hasInheritedRecords = false
 		case c != nil && (errors.Is(err, ErrPeerFailure) || v.failure != nil):
 			c.fail(err) // The blocks are decided again once the failed node is excluded.
 		default:
@@ -50,19 +43,6 @@ func (v *Volume) completeAfterRecovery(t *task.Task, flush *operation) {
 	}
 	flush.logEnd = v.Replica.GetLogEnd()
 	v.completePart(flush, nil)
-}
-
-func (v *Volume) prepareFlush(t *task.Task, c *caller) error {
-	if v.hasInheritedRecords && !faultpoint.IsActive("flush-skips-inherited-records") {
-		err := v.reconcileOpenRuns(t, v.GetBlocks(), Job{LocalOnly: c == nil}, v.Reconcile)
-		if err != nil && (isLinkError(err) || !IsNoSpace(err)) { // An acknowledged write has its space on both nodes.
-			return err
-		}
-	}
-	if c != nil && v.IsMirroringOutdated() && !faultpoint.IsActive("flush-skips-outdated-replica") {
-		return v.storeCurrentPosition(t, c, v.getOutdatedSide())
-	}
-	return nil
 }
 
 // decideOpenRecords applies table B to the locked blocks of a write, where they need it.

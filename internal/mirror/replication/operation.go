@@ -59,11 +59,7 @@ type operationState struct {
 	holdsLock, inSendOrder bool
 	// logEnd is what the witness must hold before a sole node acknowledges a flush.
 	logEnd wal.Offset
-	// closedPosition is what the peer must have closed before an outdated primary acknowledges a write.
-	closedPosition replica.Position
-	isFUA          bool
-	// isPrepared means that a flush has passed completeAfterRecovery.
-	isPrepared bool
+	isFUA  bool
 	// failedDecisionCount counts the decisions that have left an open record under the write.
 	failedDecisionCount int
 	// rewrittenBlocks is the result of findRewrittenBlocks when the request was admitted.

@@ -37,7 +37,7 @@ type plan struct {
 	needsCopy, keepsOverwritten bool
 	// replacesUnreadable means that the other side cannot read its copy, so the new one is read back.
 	replacesUnreadable bool
-	// hasVolatileSource means that the source is an outdated replica that can read its copy, but cannot sync it.
+	// hasVolatileSource means that the source can read its copy but cannot sync it, so its own record stays open.
 	hasVolatileSource bool
 	// needsSettlement marks the sides whose record, checksum or set of bad blocks must change.
 	needsSettlement [2]bool
@@ -108,30 +108,19 @@ type examinedBlock struct {
 	copies [2]replica.Copy
 	// sides holds the examined ones, the authority first.
 	sides []side
-	// isOutdated is that of the Volume.
-	isOutdated [2]bool
-	// hasMissedWrite marks the outdated replicas whose own dirty set has the block.
-	hasMissedWrite [2]bool
-}
-
-// hasReadError excepts a copy that skipFailedImage has made unreadable.
-func (b *examinedBlock) hasReadError(s side) bool {
-	return b.copies[s].IsUnreadable && (!b.isOutdated[s] || !b.copies[s].MayBeVolatile)
 }
 
 var sideOrders = [2][]side{local: {local, remote}, remote: {remote, local}}
 
 // planBlock returns the plan for the block at index within the job, and sets its checksums in r.sums.
 func (r *reconciliation) planBlock(index int) plan {
-	b := examinedBlock{sides: sideOrders[r.getAuthority()], isOutdated: r.volume.isOutdated}
+	b := examinedBlock{sides: sideOrders[r.getAuthority()]}
 	if r.caller == nil {
 		b.sides = b.sides[:1]
 	}
 	isOpen := false
 	for _, s := range b.sides {
 		b.copies[s] = r.copies[s][index]
-		wasOutdated := r.volume.comparison.wasOutdated[s] && !faultpoint.IsActive("missed-write-needs-current-source")
-		b.hasMissedWrite[s] = b.copies[s].IsDirty && (b.isOutdated[s] || wasOutdated)
 		isOpen = isOpen || b.copies[s].OpenPosition != 0 && r.roles[s] == recovery.PeerListed
 	}
 	blockIndex, c := r.job.Blocks.First+int64(index), &r.volume.comparison
@@ -174,12 +163,7 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	precedesReadmission, isClosed := r.job.IsLastAttempt && isPeerUnlisted, false
 	for _, s := range listed {
 		found := &b.copies[s]
-		mayPostpone := !precedesReadmission || faultpoint.IsActive("readmit-without-volatile-block")
-		if found.MayBeVolatile && !b.isOutdated[s] && mayPostpone { // No decision may rest on it, and nothing is known to be damaged.
-			return plan{verdict: postpone}, input.New
-		}
-		added := recovery.OpenCopy{Content: found.Content, IsBad: found.IsBad, Expected: found.Stored}
-		added.IsUnreadable = b.hasReadError(s) || found.IsUnreadable && faultpoint.IsActive("unsynced-copy-is-no-source")
+		added := recovery.OpenCopy{Content: found.Content, IsUnreadable: found.IsUnreadable, IsBad: found.IsBad, Expected: found.Stored}
 		added.IsReplaced = r.roles[s] == recovery.PeerNoSource
 		if found.OpenPosition != newest {
 			added.Record, isClosed = recovery.Closed, true
@@ -189,6 +173,16 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 		input.Copies = append(input.Copies, added)
 	}
 	decision := recovery.DecideOpenBlock(input)
+	// No result may rest on a volatile copy. But it may be the only whole one, and its node may soon be excluded.
+	isVolatile := func(s side) bool { return b.copies[s].MayBeVolatile }
+	hasVolatileSource := false
+	if slices.ContainsFunc(listed, isVolatile) && (!precedesReadmission || faultpoint.IsActive("readmit-without-volatile-block")) {
+		isProven := decision.Action == recovery.ChooseNew || decision.Action == recovery.ChoosePrevious
+		hasVolatileSource = isProven && len(listed) > 1 && !isVolatile(listed[1-decision.Source]) && planCopy(b, listed[decision.Source]).needsCopy
+		if !hasVolatileSource || faultpoint.IsActive("unsynced-copy-is-no-source") {
+			return plan{verdict: postpone}, input.New
+		}
+	}
 	if decision.Action == recovery.LeaveOpen && (r.job.precedesWrite || precedesReadmission) {
 		decision = recovery.AbandonOpenBlock(input)
 	}
@@ -201,15 +195,12 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	}
 	p := planCopy(b, listed[decision.Source])
 	target := p.source.getOpposite()
-	p.hasVolatileSource = b.copies[p.source].IsUnreadable
-	p.needsCopy = p.needsCopy || p.hasVolatileSource
+	p.hasVolatileSource = hasVolatileSource
 	if decision.Action == recovery.AcceptTorn && b.copies[p.source].Stored == checksum.Unknown {
 		return plan{verdict: useSource, source: p.source}, checksum.Unknown // No guest has seen the block, whose first zeroing was interrupted.
 	}
 	if decision.Action == recovery.AcceptTorn {
 		p.cause, p.keepsOverwritten = divergence.Unverified, p.needsCopy && len(listed) > 1 && !b.copies[target].IsUnreadable
-	} else if r.volume.isOutdated[target] && b.copies[target].IsUnreadable {
-		return p, decision.Sum
 	} else if p.needsCopy && len(listed) > 1 && (isClosed || b.copies[target].IsUnreadable) {
 		p.noteDamage(b, target) // A record is closed only once both nodes have the write.
 	} else if p.needsCopy && r.roles[target] == recovery.PeerNoSource && !r.doesRecordExplain(&b.copies[p.source], &b.copies[target]) {
@@ -218,6 +209,13 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 		p.keepsOverwritten = found.Content != found.Stored && found.Content != input.New // Under restored metadata, it may be a later write.
 	}
 	return p, decision.Sum
+}
+
+// wasListedFor reports that the replica with a replaced image had a current log at the connection that has inherited the
+// record of b. That and its payloads then count in table B, since only they may show that the other node was restored.
+func (r *reconciliation) wasListedFor(b *examinedBlock) bool {
+	c := &r.volume.comparison
+	return c.hasReplacedImage[b.sides[1]] && b.copies[b.sides[0]].OpenPosition < c.listedPosition
 }
 
 // doesRecordExplain reports whether target, whose replica is no source, may differ from source because of a write.
@@ -238,7 +236,6 @@ func (r *reconciliation) planClosedBlock(b *examinedBlock, isUnsynced bool) (pla
 	// The dirty sets keep a compared block until the next SaveProgress.
 	isNoSource, followsPromotion := input.PeerRole == recovery.PeerNoSource, r.volume.comparison.followsPromotion
 	isExplained := other.OpenPosition != 0 && !faultpoint.IsActive("open-record-not-dirty")
-	isExplained = isExplained || b.hasMissedWrite[authority.getOpposite()]
 	if isNoSource { // Its own dirty set has every block, and explains none.
 		isExplained = r.isFullCopyExpected(other)
 	}
@@ -310,14 +307,11 @@ func (p *plan) noteDamage(b *examinedBlock, target side) {
 func planFailure(b *examinedBlock, result verdict, expected checksum.Sum) plan {
 	p := plan{verdict: result, cause: divergence.NoGoodCopy}
 	mayHaveMissedWrite := len(b.sides) == 1 && b.copies[local].IsBad // The first report has named the damaged node.
-	if slices.ContainsFunc(b.sides, b.hasReadError) {
+	if slices.ContainsFunc(b.sides, func(s side) bool { return b.copies[s].IsUnreadable }) {
 		p.cause = divergence.ReadError
 	}
 	for _, s := range b.sides {
 		found := &b.copies[s]
-		if b.hasMissedWrite[s] && !b.hasReadError(s) && !faultpoint.IsActive("missed-write-is-damage") {
-			continue // A failed write may leave any content.
-		}
 		p.isDamaged[s] = found.IsUnreadable || p.cause == divergence.NoGoodCopy && found.Content != expected && !mayHaveMissedWrite
 		p.hasMismatch = p.hasMismatch || p.cause == divergence.ReadError && !found.IsUnreadable && !found.IsBad &&
 			found.OpenPosition == 0 && found.Stored < checksum.Lost && found.Content != found.Stored && found.Content != expected

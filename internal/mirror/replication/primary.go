@@ -33,8 +33,6 @@ type primary struct {
 	// attemptCount numbers the attempts, and startedWriteCount counts those in started that are no flush.
 	attemptCount      uint64
 	startedWriteCount int
-	// endedPosition is the highest position of a write that has ended.
-	endedPosition replica.Position
 	// zeroedBlockCount counts the blocks of the mirrored zeroings since the latest one that has waited for a flush.
 	zeroedBlockCount int64
 	// unloggedCount counts the closed writes that a node has not logged. The first flushedCount are durably closed.
@@ -86,13 +84,13 @@ func (p *primary) startWaiting() {
 		return
 	}
 	p.isStarting = true
-	for p.waiting.Len() > 0 && !p.isRestarting && !p.isPreparing && !p.volume.isChangingCondition() {
+	for p.waiting.Len() > 0 && !p.isRestarting && !p.isPreparing {
 		v, op := p.volume, p.waiting.Peek()
 		if v.isAborted(op) {
 			v.complete(p.waiting.Pop(), v.getRefusal())
 			continue
 		}
-		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !op.isSharedFlush() && !faultpoint.IsActive("no-epoch-wait") {
+		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !faultpoint.IsActive("no-epoch-wait") {
 			break
 		}
 		if op.header.Type == wire.Flush && p.isFlushed() {
@@ -117,7 +115,7 @@ func (p *primary) startWaiting() {
 func (p *primary) isFlushed() bool {
 	v := p.volume
 	isCovered := p.flushedCount == p.unloggedCount || faultpoint.IsActive("flush-skips-unlogged-write")
-	return isCovered && v.caller != nil && v.hasTwoListedCopies() && v.hasLease()
+	return isCovered && v.caller != nil && !v.policy.IsSoleAuthority && v.hasLease()
 }
 
 // needsDecision reports that the record of op would hide an open one. An earlier attempt of op has the same content, so it may.
@@ -178,13 +176,11 @@ func (p *primary) startAttempt(op *operation) {
 		payload = v.appendAttachment(op)
 	}
 	if op.isFlush() {
-		if !op.isSharedFlush() {
-			op.coveredCount = p.unloggedCount
-		}
+		op.coveredCount = p.unloggedCount
 		p.startSync(op)
 	} else {
 		// Both nodes append this record after the close entries so far, so it makes those durable as a flush would.
-		if p.startedWriteCount == 0 && op.isMirrored && v.hasTwoListedCopies() {
+		if p.startedWriteCount == 0 && op.isMirrored && !v.policy.IsSoleAuthority {
 			op.coveredCount = p.unloggedCount
 		}
 		p.startedWriteCount++
@@ -192,7 +188,7 @@ func (p *primary) startAttempt(op *operation) {
 		op.header.Position = v.reservePosition()
 		op.write.Record = replica.Record{Position: op.header.Position, Blocks: op.header.Blocks, Sums: op.getSums()}
 		op.write.Data, op.write.KeepAllocated = op.data, op.header.Flags&wire.KeepAllocated != 0
-		op.write.MayLog = op.isMirrored && v.hasTwoListedCopies() && !v.shared.IsHandicapped.Load() ||
+		op.write.MayLog = op.isMirrored && !v.policy.IsSoleAuthority && !v.shared.IsHandicapped.Load() ||
 			faultpoint.IsActive("sole-node-logs-payloads")
 		op.write.Slack = 0
 		if op.isMirrored && len(op.data) >= minLanePayload {
@@ -227,9 +223,7 @@ func (p *primary) advance(op *operation) {
 	switch {
 	case p.isRestarting || !v.isWritable() || !op.call.isDone || op.step == stepWriting || op.step == stepSyncing:
 	case op.localErr != nil || op.call.status != wire.StatusOK:
-		if !p.resolveImageFailure(op) {
-			p.resolveFailure(op)
-		}
+		p.resolveFailure(op)
 	case op.step == stepWritten:
 		p.closeRecord(op)
 	// A listed peer that has completed the write cannot have taken over. An excluded one proves nothing.
@@ -257,13 +251,8 @@ func (p *primary) closeRecord(op *operation) {
 			v.markCompared(op.header.Blocks, false)
 		}
 	}
-	p.awaitClose(op)
-}
-
-// awaitClose makes the close entry of op durable first if only this copy counts. Damage could otherwise pass as a tear.
-func (p *primary) awaitClose(op *operation) {
-	v := p.volume
-	if (v.policy.IsSoleAuthority || v.isOutdated[remote]) && !faultpoint.IsActive("acknowledge-before-close") {
+	// If only this copy counts, damage under an open record could pass as a tear.
+	if v.policy.IsSoleAuthority && !faultpoint.IsActive("acknowledge-before-close") {
 		p.startSync(op)
 	} else {
 		op.step = stepClosed
@@ -273,10 +262,13 @@ func (p *primary) awaitClose(op *operation) {
 
 // resolveFailure decides the result of an attempt that has failed on either node.
 func (p *primary) resolveFailure(op *operation) {
-	v := p.volume
+	v, peerErr := p.volume, convertStatus(op.call.status)
 	switch {
 	case op.localErr == nil:
-		v.caller.fail(convertStatus(op.call.status)) // The request completes on this node alone, once the peer is excluded.
+		v.caller.fail(peerErr) // The request completes on this node alone, once the peer is excluded.
+	case op.step == stepWritten && isImageFailure(op.localErr) && isImageFailure(peerErr): // No exclusion would let it succeed.
+		v.abandonRecord(op)
+		p.finishAttempt(op, convertError(op.localErr))
 	case v.policy.IsSoleAuthority:
 		if op.step == stepWritten {
 			v.abandonRecord(op)
@@ -317,10 +309,8 @@ func (p *primary) finishAttempt(op *operation, err error) {
 	p.started, op.number = p.started[:len(p.started)-1], 0
 	if !op.isFlush() {
 		p.startedWriteCount--
-		p.endedPosition = max(p.endedPosition, op.header.Position)
 	}
 	p.volume.complete(op, err)
-	p.volume.startSharedFlush()
 	p.startWaiting()
 }
 
@@ -369,7 +359,6 @@ func (p *primary) finishRestart() {
 	}
 	waiting.PushAll(p.waiting.Items())
 	p.waiting, p.started, p.startedWriteCount, p.isRestarting = waiting, p.started[:0], 0, false
-	p.volume.startSharedFlush()
 	p.startWaiting()
 	p.volume.changed.Notify()
 }

@@ -89,13 +89,6 @@ func (v *Volume) startReadRecovery(op *operation) {
 					continue
 				}
 			}
-			if v.readMissedBlocks(t, c, op) {
-				v.handleGoodRead(op)
-				return
-			}
-			if v.caller != c || v.primary.isRestarting || isRefused() {
-				continue
-			}
 			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
 			case op.request.Op != block.OpRead && slices.ContainsFunc(outcome.Reports, isUndecidedReport),
@@ -105,7 +98,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 			case outcome.isReadable:
 				v.handleGoodRead(op)
 				return
-			case isLinkError(err), v.caller != c && !faultpoint.IsActive("read-fails-with-its-link"):
+			case isLinkError(err), v.caller != c:
 			case c != nil && errors.Is(err, ErrPeerFailure):
 				c.fail(err) // A repair has failed. The block is decided again once that node is excluded.
 			case c != nil && err != nil && v.failure != nil:

@@ -121,9 +121,6 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.examine(t, memory); err != nil {
 		return Outcome{}, err
 	}
-	if err := r.skipFailedImage(t); err != nil {
-		return Outcome{}, err
-	}
 	if err := r.checkOrigin(); err != nil {
 		return Outcome{}, err
 	}
@@ -133,6 +130,11 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	}
 	r.hasAcceptedLoss = r.caller != nil && r.overlapsAcceptedLoss()
 	runs := r.planRuns()
+	if !slices.ContainsFunc(runs, func(run plannedRun) bool { return run.hasVolatileSource }) { // Such a run fails its source itself.
+		if err := r.excludeUnsyncedImage(); err != nil {
+			return Outcome{}, err
+		}
+	}
 	if err := r.checkUnreadableTargets(runs); err != nil {
 		return Outcome{}, err
 	}
@@ -148,7 +150,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if !job.DryRun {
 		v.report(r.outcome.Reports)
 	}
-	return r.outcome, v.confineImageFailure(err)
+	return r.outcome, err
 }
 
 func (r *reconciliation) executeRuns(t *task.Task, runs []plannedRun) (err error) {
@@ -162,9 +164,7 @@ func (r *reconciliation) executeRuns(t *task.Task, runs []plannedRun) (err error
 	}
 	var copies task.Group
 	for _, run := range runs {
-		if errors.Is(err, ErrOutdated) && run.isMissedWrite() && !run.isOpen { // Guests would wait for one failing write after another.
-			r.outcome.Unsettled = append(r.outcome.Unsettled, run.blocks)
-		} else if len(runs) > 1 && run.isMissedWrite() && run.source == local && shared.tryAddExtraCopy() { // Their settlements then share a batch.
+		if len(runs) > 1 && run.isMissedWrite() && run.source == local && shared.tryAddExtraCopy() { // Their settlements then share a batch.
 			copies.Go(t, len(runs), func(t *task.Task) error {
 				defer shared.extraCopyCount.Add(-1)
 				executeRun(t, run)
@@ -261,11 +261,6 @@ func (r *reconciliation) executePlan(t *task.Task, run plannedRun) (hasContent, 
 	if isLinkError(err) {
 		return false, false, err
 	}
-	if r.outdatesFailedImage(t, run, err) {
-		r.addReport(run, false)
-		err = r.settleCurrentReplica(t, run)
-		return hasContent && err == nil, false, err
-	}
 	r.outcome.hasFailedFetch = r.outcome.hasFailedFetch || errors.Is(err, errRetry)
 	if errors.Is(err, errRetry) && run.isUnsynced && r.job.Chosen == nil {
 		return false, false, nil
@@ -293,13 +288,12 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 	switch isLocalFailure := errors.Is(err, errLocalWrite); {
 	case r.job.Chosen != nil:
 		return err
-	case r.mayAwaitSpace(run, err):
+	case run.isOpen && isImageFailure(err) && r.mayKeepRecordsOpen(IsNoSpace(err)):
 		r.deferBlocks(run.blocks)
 		return nil
 	case !run.isUnsynced:
 		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", run.blocks.First, "error", err)
 		return nil
-	case isImageFailure(err) && v.hasOutdatedReplica():
 	case isLocalFailure && !v.policy.IsSoleAuthority:
 		v.failDisk(err)
 	case isLocalFailure && run.needsCopy && !run.isOpen && r.getAuthority() == local:
@@ -313,11 +307,6 @@ func (r *reconciliation) handleFailedPlan(t *task.Task, run plannedRun, err erro
 		return nil
 	}
 	return err
-}
-
-// mayAwaitSpace reports that run may keep its record open on a full disk. Both nodes have it, so either can decide it alone.
-func (r *reconciliation) mayAwaitSpace(run plannedRun, err error) bool {
-	return run.isOpen && !r.job.isForGuest && r.roles == [2]recovery.PeerRole{recovery.PeerListed, recovery.PeerListed} && IsNoSpace(err)
 }
 
 // finishComparison follows the execution of run.

@@ -24,12 +24,6 @@ var zeroChunk [block.MaxChunkSize]byte
 // errLocalWrite marks a failed settlement on this node.
 var errLocalWrite = errors.New("the local copy could not be written")
 
-// errVolatileSource is the failure of the image of each side.
-var errVolatileSource = [2]error{
-	local:  fmt.Errorf("%w: %w", errLocalWrite, &replica.ImageError{Cause: errors.New("the image cannot be synced")}),
-	remote: errPeerImage,
-}
-
 // applyPlan settles run on each side that needs it, and reports whether the job's buffer has its content.
 //
 // A copy's target comes first, so both nodes have the chosen bytes before either closes the record. Otherwise
@@ -65,7 +59,7 @@ func (r *reconciliation) copyContent(t *task.Task, run plannedRun) (hasContent b
 	if run.keepErr != nil {
 		return true, run.keepErr
 	}
-	if !run.hasVolatileSource && slices.ContainsFunc(r.getCopies(run.source, blocks), isUnreadable) {
+	if slices.ContainsFunc(r.getCopies(run.source, blocks), isUnreadable) {
 		return false, fmt.Errorf("the chosen source cannot read blocks %d to %d of volume %s", blocks.First, blocks.End(), r.volume.name)
 	}
 	if run.source == remote {
@@ -78,8 +72,8 @@ func (r *reconciliation) copyContent(t *task.Task, run plannedRun) (hasContent b
 	if err = r.settle(t, run.source.getOpposite(), run, content); err == nil {
 		r.outcome.CopiedBlocks += blocks.Count
 	}
-	if err == nil && run.hasVolatileSource { // That replica still misses the blocks, as after a failed copy.
-		err = errVolatileSource[run.source]
+	if err == nil && run.hasVolatileSource {
+		err = errUnsyncedImage[run.source]
 	}
 	return true, err
 }

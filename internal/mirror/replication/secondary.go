@@ -142,22 +142,13 @@ func (s *secondary) startRequest(f *frame) {
 	case wire.Flush:
 		if request := s.newRequest(f); faultpoint.IsActive("skip-peer-sync") {
 			request.onSynced(nil)
-		} else if header.Position != 0 {
-			own.NotePeerPosition(header.Position)
-			s.volume.Go(func(t *task.Task) { request.onSynced(own.Advance(t, own.GetPosition())) })
 		} else {
 			own.Sync(request.onSynced)
 		}
 	case wire.Advance:
 		request := s.newRequest(f)
 		own.SetAttachment(header.Position, block.AttachmentValue(f.body))
-		s.volume.Go(func(t *task.Task) {
-			err := own.Advance(t, header.Position)
-			if err == nil && header.Argument != 0 {
-				err = s.handleOutdated(t, header.Argument)
-			}
-			request.onSynced(err)
-		})
+		s.volume.Go(func(t *task.Task) { request.onSynced(own.Advance(t, header.Position)) })
 	case wire.Bitmap:
 		s.copyBitmap(s.newRequest(f))
 	default:
@@ -199,16 +190,14 @@ func (s *secondary) applyWrite(request *peerRequest) {
 			header.Sequence = 0
 		}
 		request.write.Data, request.write.KeepAllocated = request.getPayload(), header.Flags&wire.KeepAllocated != 0
-		request.write.MayLog = !s.volume.hasOutdatedReplica() && !s.volume.shared.IsHandicapped.Load()
+		request.write.MayLog = !s.volume.shared.IsHandicapped.Load()
 		s.volume.appliedCount.Add(1)
 		request.write.Apply()
 	}
 }
 
 func (s *secondary) handleWritten(request *peerRequest, err error) {
-	if s.volume.isOutdated[local] && isImageFailure(err) {
-		s.volume.Replica.CloseMissed(request.header.Position)
-	} else if err != nil {
+	if err != nil {
 		s.volume.Replica.Abandon(request.header.Position)
 	}
 	if request.payload != payloadLost {
@@ -233,7 +222,7 @@ func (s *secondary) checkDiskError(err error) error {
 }
 
 func (s *secondary) startScan(request *peerRequest) {
-	if request.header.Type == wire.Examine || request.header.Flags&wire.Checked != 0 {
+	if request.header.Type == wire.Examine {
 		s.volume.Replica.CloseOverlapping(request.header.Blocks)
 	}
 	s.volume.Go(func(t *task.Task) {
@@ -252,9 +241,6 @@ func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanM
 		return wire.AppendCopies(memory.payload[:0], copies), nil
 	case wire.Fetch:
 		content := request.buffer[:blocks.Count*block.Size]
-		if request.header.Flags&wire.Checked != 0 && !faultpoint.IsActive("fetch-skips-check") {
-			return content, v.Replica.ReadChecked(t, blocks, content)
-		}
 		return content, v.Replica.Image.ReadUnchecked(t, blocks.First, content)
 	case wire.Screen:
 		return v.answerScreen(t, &request.header)

@@ -39,14 +39,14 @@ func (v *Volume) readFromPeer(t *task.Task, c *caller, blocks rangeset.Range, bu
 	if v.isUndecided(blocks) {
 		return false
 	}
-	err := fetchInto(t, c, blocks, 0, buffer)
+	err := fetchInto(t, c, blocks, buffer)
 	if err != nil && blocks.Count == 1 {
 		return false
 	}
 	for index := blocks.First; err != nil && index < blocks.End(); index++ {
 		single := rangeset.Range{First: index, Count: 1}
 		content := sliceBlocks(buffer, blocks.First, single)
-		if blockErr := fetchInto(t, c, single, 0, content); isLinkError(blockErr) || blockErr != nil && v.Replica.Image.ReadUnchecked(t, index, content) != nil {
+		if blockErr := fetchInto(t, c, single, content); isLinkError(blockErr) || blockErr != nil && v.Replica.Image.ReadUnchecked(t, index, content) != nil {
 			return false
 		}
 	}
@@ -59,8 +59,8 @@ func (v *Volume) readFromPeer(t *task.Task, c *caller, blocks rangeset.Range, bu
 }
 
 // fetchInto copies the peer's content of blocks to buffer.
-func fetchInto(t *task.Task, c *caller, blocks rangeset.Range, flags wire.Flags, buffer []byte) error {
-	content, err := c.run(t, wire.Header{Type: wire.Fetch, Flags: flags, Blocks: blocks}, nil, nil)
+func fetchInto(t *task.Task, c *caller, blocks rangeset.Range, buffer []byte) error {
+	content, err := c.run(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil, nil)
 	if err == nil && len(content) != int(blocks.Count)*block.Size {
 		return fmt.Errorf("the peer has sent %d bytes for %d blocks", len(content), blocks.Count)
 	}

@@ -109,8 +109,6 @@ type Policy struct {
 	IsDeposed bool
 	// RequiresPeer forbids writes without a link even where membership allows them.
 	RequiresPeer bool
-	// HasLostPeer is Refusing for an outdated replica, which cannot serve alone.
-	HasLostPeer bool
 	// PublishesFlushes makes a flush or a FUA write wait until the witness holds the log's position.
 	PublishesFlushes bool
 }
@@ -152,7 +150,6 @@ type Volume struct {
 	comparison comparison
 	// referredBlocks holds the blocks found undecided since the latest start of a bitmap. Their reports may not be stored yet.
 	referredBlocks rangeset.Set
-	outdating
 	// hasOwnSeries means that the volume has taken a position without a link since its latest connection.
 	hasOwnSeries bool
 	// hasInheritedRecords means that no flush has decided the open records since the start or the latest connection.
@@ -163,8 +160,6 @@ type Volume struct {
 	// activeCount counts started operations and tasks, and changed announces their end.
 	activeCount, peerRequestCount int
 	changed                       task.Condition
-
-	sharedFlush sharedFlush
 }
 
 // guestQueues holds the guests' operations until they reach the primary.
@@ -207,7 +202,6 @@ func (v *Volume) Close(t *task.Task) error {
 
 // SetPolicy applies a change of the node's membership.
 func (v *Volume) SetPolicy(policy Policy) {
-	policy.Refusing = policy.Refusing || policy.HasLostPeer && v.IsOutdated()
 	startsRefusing := policy.Refusing && !v.policy.Refusing
 	v.policy = policy
 	if policy.IsStandalone {
@@ -242,6 +236,9 @@ func (v *Volume) IsCurrent() bool { return v.Replica.GetCondition() == volumesta
 
 // IsIncomplete reports that this node has not finished its first copy of the volume. Any goroutine may call it.
 func (v *Volume) IsIncomplete() bool { return v.Replica.GetCondition() == volumestate.NeverCopied }
+
+// IsOutdated reports the condition volumestate.Outdated. Any goroutine may call it.
+func (v *Volume) IsOutdated() bool { return v.Replica.GetCondition() == volumestate.Outdated }
 
 func (v *Volume) isStandalone() bool {
 	return v.link == nil && v.policy.Serve && v.policy.IsStandalone && v.IsCurrent() && v.peerRequestCount == 0

@@ -63,8 +63,6 @@ const (
 type Spec struct {
 	Blocks    rangeset.Range
 	Selection Selection
-	// Without IncludesOutdated, a scan ends with replication.ErrOutdated if a linked replica is outdated.
-	IncludesOutdated bool
 	// Job is the template for each chunk.
 	Job replication.Job
 	// CoverRate paces the scan by its position, and ReadRate by the bytes read, in
@@ -135,9 +133,6 @@ type scanner struct {
 // Run scans volume on its own loop. When it returns nil, every selected block is settled: each
 // reachable copy holds the content that stands. Any other block gives an UnsettledError, whether it is reported or not.
 func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statistics) error {
-	if volume.IsMirroringOutdated() && !spec.IncludesOutdated {
-		return replication.ErrOutdated
-	}
 	s := &scanner{Spec: spec, volume: volume, statistics: statistics, nextDueAt: volume.Now()}
 	if spec.CoverRate == 0 && spec.ReadRate == 0 {
 		s.MaxDeferral = math.MaxInt64
@@ -192,7 +187,7 @@ func (s *scanner) addUnsettled(blocks *rangeset.Set) {
 func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) error {
 	var statistics Statistics
 	blocks := rangeset.Range{First: truncation.FirstBlock, Count: truncation.BlockCount}
-	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, IncludesOutdated: s.IncludesOutdated, IsUrgent: s.IsUrgent, Pacer: s.Pacer, IsCancelled: s.IsCancelled}, &statistics)
+	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, IsUrgent: s.IsUrgent, Pacer: s.Pacer, IsCancelled: s.IsCancelled}, &statistics)
 	reports := statistics.ListReports()
 	if err == nil && !slices.ContainsFunc(reports, func(report divergence.Report) bool { return !report.Repaired }) {
 		reports = append(reports, s.volume.ReportRepair(truncation))

@@ -25,10 +25,9 @@ const (
 	Zero
 	// SetSums carries checksums that replace those in the table. It has the flag Repair.
 	SetSums
-	// Flush makes the close entries durable, and that the primary durably holds Position, unless that is 0.
+	// Flush makes the close entries durable.
 	Flush
 	// Advance is Flush, and also makes Position durable, and its payload, which is the volume's attachment.
-	// An Argument other than 0 is a result of EncodeOutdated, and becomes durable too.
 	Advance
 	// Close carries only a ClosedPosition. It gets no reply.
 	Close
@@ -65,8 +64,6 @@ const (
 	Hole
 	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
 	MayDecline
-	// Checked makes a Fetch fail unless each block is closed, is not bad, and matches the table.
-	Checked
 )
 
 // The results that a Done frame carries.
@@ -79,16 +76,6 @@ const (
 	// StatusImageError is StatusIOError for a change that only the image has failed.
 	StatusImageError
 )
-
-// EncodeOutdated returns the Argument of an Advance that says which replica is outdated from now on.
-func EncodeOutdated(isPrimaryOutdated, isSecondaryOutdated bool) uint64 {
-	return uint64(1 | encodeBool(isPrimaryOutdated)<<1 | encodeBool(isSecondaryOutdated)<<2)
-}
-
-// DecodeOutdated is the inverse of EncodeOutdated.
-func DecodeOutdated(argument uint64) (isPrimaryOutdated, isSecondaryOutdated bool) {
-	return argument&2 != 0, argument&4 != 0
-}
 
 const (
 	// HeaderSize is the length of an encoded Header.

@@ -17,9 +17,7 @@ import (
 // This file says how far a replica can be trusted.
 
 // NeedsFullComparison reports that no dirty set describes how a replica in condition differs from its peer.
-func NeedsFullComparison(condition volumestate.Condition) bool {
-	return condition != volumestate.Current && condition != volumestate.Outdated
-}
+func NeedsFullComparison(condition volumestate.Condition) bool { return condition != volumestate.Current }
 
 // GetCondition returns how far the replica can be trusted. Any goroutine may call it.
 func (r *Replica) GetCondition() volumestate.Condition {
@@ -96,7 +94,7 @@ func (r *Replica) storeCurrent(t *task.Task) error {
 func (r *Replica) lockCheckpoint(t *task.Task, condition volumestate.Condition) error {
 	for {
 		r.checkpointLock.Lock(t)
-		isReadmission := condition == volumestate.Current && isOutdated(r.state.Condition) && r.store.isStarted.Load()
+		isReadmission := condition == volumestate.Current && r.state.Condition == volumestate.Outdated && r.store.isStarted.Load()
 		hasAdvanced := r.store.log.GetDurable().Offset > wal.Offset(r.state.LogOffset)
 		if !isReadmission || hasAdvanced || faultpoint.IsActive("readmission-keeps-log-offset") {
 			return nil
@@ -106,10 +104,6 @@ func (r *Replica) lockCheckpoint(t *task.Task, condition volumestate.Condition) 
 			return err
 		}
 	}
-}
-
-func isOutdated(condition volumestate.Condition) bool {
-	return condition == volumestate.Outdated || condition == volumestate.OutdatedAndReplaced
 }
 
 // rejectsPayloads reports that a replica in condition may have later writes than its log.
@@ -127,9 +121,8 @@ func combineConditions(previous, added volumestate.Condition) volumestate.Condit
 		return volumestate.NeverCopied
 	case isEither(volumestate.RolledBack):
 		return volumestate.RolledBack
-	case faultpoint.IsActive("replaced-image-hides-outdated"):
-	case isEither(volumestate.OutdatedAndReplaced), isEither(volumestate.Outdated) && isEither(volumestate.ImageReplaced):
-		return volumestate.OutdatedAndReplaced
+	case isEither(volumestate.Outdated) && !faultpoint.IsActive("replaced-image-hides-outdated"):
+		return volumestate.Outdated
 	}
 	return added
 }
@@ -192,7 +185,7 @@ type Evidence struct {
 func (r *Replica) GetEvidence() Evidence {
 	isInUse := r.state.Condition == volumestate.Current && r.state.Stage == volumestate.Finished
 	// A converted replica may be dirty although it has not served alone.
-	hasServedAlone := isInUse && !r.state.Dirty.IsEmpty() && r.position >= seriesGap && !r.state.IsPeerOutdated
+	hasServedAlone := isInUse && !r.state.Dirty.IsEmpty() && r.position >= seriesGap
 	return Evidence{Condition: r.state.Condition, Position: r.getSharedPosition(), HasServedAlone: hasServedAlone}
 }
 

@@ -40,7 +40,7 @@ const (
 	flagDirty
 	// flagBad marks a settlement of blocks without a good copy.
 	flagBad
-	// flagMissed marks the close of a write that the image has failed.
+	// flagMissed marks the close of a write that the image has failed. Only 0.5.0 has logged it.
 	flagMissed
 )
 

@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
-	"twindisk/internal/storage/volumestate"
 )
 
 // Copy describes one replica's copy of one block.
@@ -24,7 +23,7 @@ type Copy struct {
 	OpenSum      checksum.Sum
 	// IsAdopted means that the open record is from the peer's log.
 	IsAdopted bool
-	// MayBeVolatile means that the image could not be synced, and that the block has an open record or the replica is Outdated.
+	// MayBeVolatile means that the image could not be synced, and that the block has an open record.
 	MayBeVolatile                bool
 	IsUnreadable, IsBad, IsDirty bool
 }
@@ -50,9 +49,6 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	for offset := range copies {
 		found, index := &copies[offset], blocks.First+int64(offset)
 		found.Stored, found.IsBad, found.IsDirty = stored[offset], r.state.Bad.Contains(index), r.state.Dirty.Contains(index)
-		if r.state.Condition == volumestate.Outdated {
-			found.MayBeVolatile, found.IsDirty = syncErr != nil, found.IsDirty || r.Image.offlineCause != nil
-		}
 		if found.IsBad && found.Stored == checksum.Unknown {
 			found.Stored = checksum.Lost // The table cannot store that value.
 		}

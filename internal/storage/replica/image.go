@@ -32,8 +32,6 @@ type Image struct {
 	// offlineCause is why file is an offlineFile.
 	offlineCause error
 	latestError  atomic.Pointer[ImageError]
-	// failureRunLength counts the latest changes that have all failed, for another reason than a lack of space.
-	failureRunLength int
 	// needsSync means that a read may return content that is not durable, which an earlier process or a failed write has left.
 	needsSync bool
 	// syncLock orders the syncs, so that each sees the failures of the earlier ones in syncFailureCount.
@@ -114,14 +112,7 @@ func (i *Image) prepareWrite(op *store.Op, blocks rangeset.Range, data []byte) {
 	op.IsDurable = !faultpoint.IsActive("image-write-not-durable")
 }
 
-// noteChange follows a durable change, and returns its err as an ImageError, unless that is nil.
-func (i *Image) noteChange(err error) error {
-	if i.failureRunLength++; err == nil || store.IsNoSpace(err) {
-		i.failureRunLength = 0
-	}
-	return i.noteFailure(err)
-}
-
+// noteFailure returns err as an ImageError, unless it is nil.
 func (i *Image) noteFailure(err error) error {
 	if err == nil {
 		return nil
@@ -152,7 +143,7 @@ func (i *Image) changeDurably(t *task.Task, change func() error) error {
 	if err == nil && i.syncFailureCount != failureCount {
 		err = errSyncFailedMeanwhile
 	}
-	return i.noteChange(err)
+	return i.noteFailure(err)
 }
 
 // sync returns the result of a sync that has started after the call. Callers that wait together share one.

@@ -115,6 +115,9 @@ func (r *Replica) Open(t *task.Task, layout Layout) error {
 				r.state.Bad.Clear() // No lost entry had a guest's checksum.
 			}
 		}
+		if err := r.convertOutdated(t); err != nil {
+			return err
+		}
 		if sizeErr == nil && imageSize < r.blockCount*block.Size {
 			r.store.options.Logger.Error("the image is truncated, so every block will be compared with the peer's", "path", r.Image.Path)
 			r.applyCondition(volumestate.ImageReplaced)
@@ -145,7 +148,6 @@ func (r *Replica) replayState(t *task.Task) (loss, err error) {
 	r.position, r.hasBitmaps = Position(r.state.Position), r.state.Bitmaps != volumestate.Bitmaps{}
 	r.peerPosition.Store(r.state.PeerPosition)
 	r.condition.Store(uint32(r.state.Condition))
-	r.isPeerOutdated.Store(r.state.IsPeerOutdated)
 	if err := r.applyUnclosed(r.state.Records); err != nil {
 		return nil, err
 	}
@@ -170,15 +172,15 @@ func (r *Replica) replayLog(t *task.Task) error {
 	case replayOffset < s.log.GetStart() || found.isIncomplete:
 		return fmt.Errorf("the volume's checkpoint needs the log from offset %d, which is retired", replayOffset)
 	}
-	wasOutdated := isOutdated(r.state.Condition) && !faultpoint.IsActive("stale-state-hides-service-alone")
+	hasServedAlone, hasMissedWrite := header.OwnSeriesStart != 0, false
 	for index, logged := range found.entries {
 		switch {
 		case logged.offset < wal.Offset(header.ReplayOffset):
-		case logged.kind == kindOwnSeries && wasOutdated && logged.offset >= wal.Offset(header.LogOffset):
-			// A crash has come between the checkpoint of its readmission and the entry of kindStored.
-			return errors.New("the volume's checkpoint is that of an outdated replica, which has since served alone")
 		case logged.kind != kindStored:
 			r.applyEntry(&logged.entry)
+			if logged.offset >= wal.Offset(header.LogOffset) {
+				hasServedAlone, hasMissedWrite = hasServedAlone || logged.kind == kindOwnSeries, hasMissedWrite || logged.flags&flagMissed != 0
+			}
 		case uint64(logged.position) > r.state.GetGeneration() && !faultpoint.IsActive("stale-state-hides-condition"):
 			return fmt.Errorf("the volume's checkpoint is older than generation %d, which it had reached", logged.position)
 		}
@@ -186,7 +188,7 @@ func (r *Replica) replayLog(t *task.Task) error {
 			t.Yield()
 		}
 	}
-	return nil
+	return r.checkStoredCondition(hasServedAlone, hasMissedWrite)
 }
 
 // ApplyMissedGrowth follows Open, and grows the replica to sizeBytes, at which the volume may have been written since its checkpoint.

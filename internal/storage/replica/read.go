@@ -119,17 +119,6 @@ func (r *Replica) needsDecision(blocks rangeset.Range) bool {
 
 var errMismatch = errors.New("a block needs a decision, or does not match its checksum")
 
-// ReadChecked is StartRead for a task, with the timeouts of a scan. It fails unless the result would be ReadMatches.
-func (r *Replica) ReadChecked(t *task.Task, blocks rangeset.Range, buffer []byte) error {
-	if err := r.Image.ReadUnchecked(t, blocks.First, buffer); err != nil {
-		return err
-	}
-	if len(r.FindMismatches(t, blocks, buffer)) > 0 || r.needsDecision(blocks) {
-		return errMismatch
-	}
-	return nil
-}
-
 // FindMismatches returns the indexes of the blocks whose content in buffer does not match the table. No write may change blocks meanwhile.
 func (r *Replica) FindMismatches(t *task.Task, blocks rangeset.Range, buffer []byte) (indexes []int64) {
 	sums := make([]checksum.Sum, blocks.Count)

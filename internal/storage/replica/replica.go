@@ -89,9 +89,8 @@ type Replica struct {
 	// hasLostState means that Open has found no state.
 	hasLostState   bool
 	checkpointLock task.Mutex
-	// condition and isPeerOutdated are copies of the state's, for other goroutines.
-	condition      atomic.Uint32
-	isPeerOutdated atomic.Bool
+	// condition is a copy of the state's, for other goroutines.
+	condition atomic.Uint32
 }
 
 // New returns a replica that is usable after Image.Open, and then Create or Open.

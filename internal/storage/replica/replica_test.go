@@ -288,30 +288,6 @@ func TestFullLogDoesNotBlockCheckpoint(t *testing.T) {
 	require.Equal(t, getSum(1), n.getCopy(3).OpenSum)
 }
 
-// storeCondition omits the entry of kindStored, as a crash would.
-func TestOutdatedStateBeforeOwnSeriesIsRolledBack(t *testing.T) {
-	n := newTestNode(t, newTestWorld(1), block.NodeA, 1)
-	n.runOnFirst(func(t *task.Task, r *Replica) error {
-		r.StartOwnSeries()
-		return r.SetCondition(t, volumestate.Outdated)
-	})
-	n.restart(false)
-	require.Equal(t, volumestate.Outdated, n.getSummary().Condition, "the series has preceded the condition")
-
-	backup := n.host.Disk.TakeSnapshot()
-	n.runOnFirst(func(t *task.Task, r *Replica) error {
-		err := r.storeCondition(t, volumestate.Current)
-		r.StartOwnSeries()
-		return errors.Join(err, r.syncLog(t))
-	})
-	n.stopProcess(false)
-	for _, path := range getTestPaths(0).ListMetadata() {
-		n.host.Disk.RestoreFile(backup, path)
-	}
-	n.reopen()
-	require.Equal(t, volumestate.RolledBack, n.getSummary().Condition)
-}
-
 // The log is retired up to the outdated state, and storeCondition omits the entry of kindStored, as a crash would.
 func TestOutdatedStateBeforeInterruptedReadmissionIsRolledBack(t *testing.T) {
 	n := newTestNode(t, newTestWorld(1), block.NodeA, 1)
@@ -323,10 +299,6 @@ func TestOutdatedStateBeforeInterruptedReadmissionIsRolledBack(t *testing.T) {
 	n.restart(true)
 	require.Equal(t, volumestate.Current, n.replicas[0].GetCondition())
 
-	n.stopProcess(true)
-	for _, path := range getTestPaths(0).ListMetadata() {
-		n.host.Disk.RestoreFile(backup, path)
-	}
-	n.reopen()
+	n.restoreState(backup)
 	require.Equal(t, volumestate.RolledBack, n.replicas[0].GetCondition())
 }

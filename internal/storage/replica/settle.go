@@ -60,9 +60,6 @@ func (r *Replica) Settle(t *task.Task, s Settlement) error {
 }
 
 func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
-	if s.Change != KeepContent && r.skipsImage() {
-		return r.Image.GetLatestError()
-	}
 	if err := r.writeBackBlocks(t, s.Blocks); err != nil { // The settlement ends their payloads.
 		return err
 	}
@@ -70,7 +67,7 @@ func (r *Replica) changeImage(t *task.Task, s *Settlement) error {
 	case WriteContent:
 		var op store.Op
 		r.Image.prepareWrite(&op, s.Blocks, s.Data)
-		return r.Image.noteChange(r.Image.Run(t, &op))
+		return r.Image.noteFailure(r.Image.Run(t, &op))
 	case ZeroContent:
 		return r.Image.zeroDurably(t, s.Blocks, r.Image.IsThick)
 	case KeepContent:

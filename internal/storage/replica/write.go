@@ -170,8 +170,6 @@ func (w *Write) finishStep(err error) {
 	case w.awaitedCount > 0:
 	case w.err != nil || w.IsLogged():
 		w.finish(w.err)
-	case w.replica.skipsImage():
-		w.replica.Defer(func() { w.finish(image.GetLatestError()) })
 	case w.overlapsPayload && !faultpoint.IsActive("image-write-over-payload"):
 		w.overlapsPayload, w.awaitedCount = false, 1
 		w.replica.Go(func(t *task.Task) { w.finishStep(w.replica.evictPayloads(t, w.Blocks)) })
@@ -189,10 +187,9 @@ func (w *Write) handleDiskDone() {
 	image := &w.replica.Image
 	image.Stall.End(w.stallToken)
 	if w.disk.Err != nil && !faultpoint.IsActive("ignored-write-error") {
-		w.finish(image.noteChange(w.disk.Err))
+		w.finish(image.noteFailure(w.disk.Err))
 		return
 	}
-	image.failureRunLength = 0
 	image.noteAllocated(w.Blocks)
 	if w.path == pathAllocating && !faultpoint.IsActive("allocating-write-ends-early") {
 		w.awaitedCount = 1

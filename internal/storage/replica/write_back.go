@@ -13,7 +13,6 @@ import (
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/volumestate"
 	"twindisk/internal/storage/wal"
 )
 
@@ -128,19 +127,8 @@ func (r *Replica) writeBackBlocks(t *task.Task, blocks rangeset.Range) error {
 		return nil
 	}
 	w := &r.writeBack
-	// A pass holds the lock for all its writes. An outdated replica may miss a change, so that need not wait for a failing one.
-	awaitsRetry := func() bool {
-		isRetrying := IsImageError(w.err) && (w.isRunning || w.isScheduled)
-		return isRetrying && blocks != allBlocks && r.state.Condition == volumestate.Outdated
-	}
-	if awaitsRetry() {
-		return w.err
-	}
 	w.lock.Lock(t)
 	defer w.lock.Unlock()
-	if awaitsRetry() {
-		return w.err
-	}
 	list := r.Image.payloads.retain(nil, blocks)
 	defer r.Image.payloads.dropReferences(list)
 	return r.writePayloads(t, list)

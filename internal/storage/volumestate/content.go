@@ -95,7 +95,7 @@ func (s *State) applyCommit(content []byte, isBase bool) (tablePart []byte, err 
 	if err := json.Unmarshal(sections[0], &s.stored); err != nil {
 		return nil, err
 	}
-	if h := s.stored; h.BlockCount < 0 || h.BlockCount > maxBlockCount || h.Condition > OutdatedAndReplaced {
+	if h := s.stored; h.BlockCount < 0 || h.BlockCount > maxBlockCount || h.Condition > ImageReplaced {
 		return nil, fmt.Errorf("block_count %d or condition %d is out of range", h.BlockCount, h.Condition)
 	}
 	for index, set := range s.getSets() {

@@ -13,7 +13,8 @@ type Condition uint8
 const (
 	// Current is a replica that has received every write, unless the witness has excluded its node.
 	Current Condition = iota
-	// Outdated is a replica that has missed writes, which the dirty sets and the logs name.
+	// Outdated is a replica whose image has missed writes under 0.5.0, while its node stayed listed. Its table lacks them
+	// too, and its peer has all of them, even if that node has since been excluded.
 	Outdated
 	// NeverCopied is a replica whose first copy is unfinished.
 	NeverCopied
@@ -21,13 +22,9 @@ const (
 	RolledBack
 	// ImageReplaced is a replica whose image is not the one that its state describes.
 	ImageReplaced
-	// OutdatedAndReplaced is both. Its table lacks the missed writes, so unlike with ImageReplaced it proves nothing.
-	OutdatedAndReplaced
 )
 
-var conditionNames = [...]string{
-	"current", "outdated", "never-copied", "rolled-back", "image-replaced", "outdated-and-replaced",
-}
+var conditionNames = [...]string{"current", "outdated", "never-copied", "rolled-back", "image-replaced"}
 
 func (c Condition) String() string {
 	if int(c) >= len(conditionNames) {
@@ -85,8 +82,6 @@ type Attachment struct {
 // Header is the part of a state that has a constant size. It is stored as JSON, whole in every commit.
 type Header struct {
 	Condition Condition `json:"condition"`
-	// IsPeerOutdated means that the peer's replica is Outdated, although its node may be listed.
-	IsPeerOutdated bool `json:"is_peer_outdated,omitzero"`
 	// Position is the highest write position that the state covers, and PeerPosition the highest that the peer is
 	// known to hold.
 	Position     uint64 `json:"position"`

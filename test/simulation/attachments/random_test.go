@@ -42,13 +42,13 @@ func runRandomScenario(s *simulation) {
 			s.scheduler.Go(s.runRandomCommand)
 		}
 		s.RunFor(s.drawDuration(50*time.Microsecond, 200*time.Millisecond))
-		if activeFaultCount == 0 && s.hasTwoCopies() {
+		if activeFaultCount == 0 && s.isInSync() {
 			hasLostCache, lastFault = [2]bool{}, ""
 		}
 		drawn, id := drawElement(s, faults), drawElement(s, []block.NodeID{nodeA, nodeB})
 		// The loss of both caches loses unflushed writes, and a sole node's failed disk fails requests.
 		isTolerated := !drawn.losesCache() || !hasLostCache[id.Peer()]
-		isTolerated = isTolerated && (drawn.name != "disk-failure" || activeFaultCount == 0 && s.hasTwoCopies())
+		isTolerated = isTolerated && (drawn.name != "disk-failure" || activeFaultCount == 0 && s.isInSync())
 		if s.DrawBool(0.5) && activeFaultCount < 2 && isTolerated {
 			s.Tracef("%s: fault %s", id, drawn.name)
 			s.submitBursts()
@@ -66,11 +66,6 @@ func runRandomScenario(s *simulation) {
 	}
 	s.waitUntil("free of faults", func() bool { return activeFaultCount == 0 })
 	s.requireRecovery()
-}
-
-// hasTwoCopies is isInSync without an outdated replica, whose volume would fail with the other disk.
-func (s *simulation) hasTwoCopies() bool {
-	return s.isInSync() && len(s.nodes[nodeA].pair.ListOutdatedVolumes())+len(s.nodes[nodeB].pair.ListOutdatedVolumes()) == 0
 }
 
 // drawFaultDuration favors the times around the timeouts.
