@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
 
@@ -71,11 +72,14 @@ func (p *Pair) WriteImage(path string, offset int64, data []byte) {
 	require.NoError(p.t, err)
 }
 
-// AwaitWriteBack waits until the images of nodes hold every write. No guest may write meanwhile.
+// AwaitWriteBack waits until the images of nodes hold every write, unless one is offline. No guest may write meanwhile.
 func (p *Pair) AwaitWriteBack(nodes ...block.NodeID) {
 	p.t.Helper()
 	for _, node := range nodes {
-		p.WaitUntil("the images are complete", func() bool { return p.GetStatus(node).PayloadBytes == 0 })
+		p.WaitUntil("the images are complete", func() bool {
+			status := p.GetStatus(node)
+			return status.PayloadBytes == 0 || strings.Contains(strings.Join(status.Problems, "\n"), "is offline (")
+		})
 	}
 }
 
