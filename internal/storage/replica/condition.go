@@ -17,7 +17,9 @@ import (
 // This file says how far a replica can be trusted.
 
 // NeedsFullComparison reports that no dirty set describes how a replica in condition differs from its peer.
-func NeedsFullComparison(condition volumestate.Condition) bool { return condition != volumestate.Current }
+func NeedsFullComparison(condition volumestate.Condition) bool {
+	return condition != volumestate.Current
+}
 
 // GetCondition returns how far the replica can be trusted. Any goroutine may call it.
 func (r *Replica) GetCondition() volumestate.Condition {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -116,8 +115,6 @@ func (d *Read) computeContentSums() {
 func (r *Replica) needsDecision(blocks rangeset.Range) bool {
 	return r.open.blocks.Overlaps(blocks) || r.state.Bad.Overlaps(blocks)
 }
-
-var errMismatch = errors.New("a block needs a decision, or does not match its checksum")
 
 // FindMismatches returns the indexes of the blocks whose content in buffer does not match the table. No write may change blocks meanwhile.
 func (r *Replica) FindMismatches(t *task.Task, blocks rangeset.Range, buffer []byte) (indexes []int64) {
