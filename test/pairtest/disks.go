@@ -72,14 +72,11 @@ func (p *Pair) WriteImage(path string, offset int64, data []byte) {
 	require.NoError(p.t, err)
 }
 
-// AwaitWriteBack waits until the images of nodes hold every write, unless one is offline. No guest may write meanwhile.
+// AwaitWriteBack waits until the images of nodes hold every write. No guest may write meanwhile.
 func (p *Pair) AwaitWriteBack(nodes ...block.NodeID) {
 	p.t.Helper()
 	for _, node := range nodes {
-		p.WaitUntil("the images are complete", func() bool {
-			status := p.GetStatus(node)
-			return status.PayloadBytes == 0 || strings.Contains(strings.Join(status.Problems, "\n"), "is offline (")
-		})
+		p.WaitUntil("the images are complete", func() bool { return p.GetStatus(node).PayloadBytes == 0 })
 	}
 }
 
@@ -102,13 +99,16 @@ func (p *Pair) OpenDisk(node block.NodeID, volume string) *client.Disk {
 	return disk
 }
 
-// WriteVolume writes and flushes data as the only guest, and waits until the images have it.
+// WriteVolume writes and flushes data as the only guest, and waits until the images have it, unless one is offline.
 func (p *Pair) WriteVolume(node block.NodeID, volume string, offset int64, data []byte) {
 	p.t.Helper()
 	disk := p.OpenDisk(node, volume)
 	defer disk.Close()
 	require.NoError(p.t, disk.Write(p.t.Context(), offset, data))
 	require.NoError(p.t, disk.Flush(p.t.Context()))
+	if strings.Contains(strings.Join(p.GetStatus(node).Problems, "\n"), "is offline (") {
+		return // Both logs may keep payloads of that volume.
+	}
 	if p.AwaitWriteBack(node); p.GetStatus(node).PeerConnected {
 		p.AwaitWriteBack(node.Peer())
 	}

@@ -75,6 +75,8 @@ func TestImageIsCreatedOnceFullDiskHasSpace(t *testing.T) {
 		disk.Faults = world.DiskFaults{PathSuffix: getImagePath(failedVolume), IsFull: true}
 		c.start(faultyNode)
 		c.RunFor(5 * time.Second)
+		c.heal(faultyNode)
+		c.waitUntil(recoveryTimeout, "opened", func() bool { return !containsPhrase(c.getStatus(faultyNode).Problems, "is offline") })
 		c.requireRecovery(divergence.ChecksumMismatch, divergence.SizeMismatch)
 	})
 }

@@ -187,7 +187,11 @@ func (p *Pair) listImageFailures() (problems []string) {
 func (p *Pair) addFaults(status *admin.Status) {
 	p.addSlowCopy(status)
 	p.addRoleReturn(status)
-	status.Problems = slices.Insert(status.Problems, 0, p.listImageFailures()...)
+	if failures := p.listImageFailures(); p.faults.diskErr == nil {
+		status.Problems = slices.Concat(failures, status.Problems)
+	} else { // listProblems has named the cause.
+		status.Problems = append(status.Problems, failures...)
+	}
 	if p.wasRecentlyFull() && p.machine.IsInSync() {
 		status.Problems = slices.Insert(status.Problems, 0, "this node's disk is full, and guests' writes have failed within the last minute: free space on both nodes")
 	}
