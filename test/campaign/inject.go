@@ -122,10 +122,15 @@ func (p *pair) restoreNetwork() {
 	}
 }
 
+// switchOver is repeated only if an unplanned exclusion has made a node refuse it before its start.
 func (p *pair) switchOver() {
 	target := p.drawNode()
-	p.runStep("switch over through "+target.name, func(ctx context.Context) error {
-		return target.admin.Switchover(ctx, admin.RestartVMs)
+	p.runCommand("switch over through "+target.name, func(ctx context.Context) error {
+		err := target.admin.Switchover(ctx, admin.RestartVMs)
+		if err != nil && err.Error() != admin.ErrSwitchoverUnavailable.Error() {
+			p.check(fmt.Errorf("switch over through %s: %w", target.name, err))
+		}
+		return err
 	})
 }
 

@@ -120,13 +120,14 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
 }
 
-// waitForDetachedImport returns the node's status once no unfinished import called name is attached, or after 5 s. One counts
-// as attached until an interrupted command's connection has closed, and a restarted node has its peer's first report.
+// waitForDetachedImport returns the node's status once no volume called name is attached, or after 5 s. One counts
+// as attached until the node has released an earlier command's connection, and a restarted node has its peer's first report.
 func waitForDetachedImport(ctx context.Context, service admin.Service, name string) (status admin.Status, err error) {
 	const pollInterval, timeout = 50 * time.Millisecond, 5 * time.Second
 	for deadline := time.Now().Add(timeout); ; {
 		status, err = service.GetStatus(ctx)
-		isAttached := err == nil && IsUnfinished(status.Volumes, name) && status.Volumes[findVolume(status.Volumes, name)].Attached
+		index := findVolume(status.Volumes, name)
+		isAttached := err == nil && index >= 0 && status.Volumes[index].Attached
 		if !isAttached || time.Now().After(deadline) || !delay.Sleep(ctx, pollInterval) {
 			return status, err
 		}

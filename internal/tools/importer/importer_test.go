@@ -206,3 +206,15 @@ func TestInvalidSourceIsRefused(t *testing.T) {
 	defer writer.Close()
 	require.ErrorContains(t, Import(t.Context(), f.service.ListMethods(), f.options), "open for writing")
 }
+
+func TestRepeatedImportWaitsUntilItsEarlierConnectionIsReleased(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
+	statusCount := 0
+	f.service.EditStatus = func(status *admin.Status) {
+		statusCount++
+		status.Volumes = []admin.Volume{status.Volumes[0]}
+		status.Volumes[0].Attached = statusCount <= 3
+	}
+	require.NoError(t, Import(t.Context(), f.service.ListMethods(), f.options))
+}
