@@ -218,7 +218,9 @@ func newVolumeResizeCommand() *cobra.Command {
 			}
 			size += cmp.Or(volume.ReadySize, volume.Size) // So a repetition finishes an interrupted growth.
 		}
-		if err := resizeVolume(cmd, node, arguments[0], size); err != nil {
+		if err := resizeVolume(cmd, node, arguments[0], size); err != nil && target.isIncrement {
+			return fmt.Errorf("%w; a repetition must use --size %d, since an increment may apply twice", err, size)
+		} else if err != nil {
 			return err
 		}
 		return printVolume(cmd, node, arguments[0])

@@ -80,3 +80,10 @@ func TestPeerAllocatesMissedGrowth(t *testing.T) {
 	p.StartNodes(nodeB)
 	requireAllocated(t, p, nodeB, "thick", 2*imageSize)
 }
+
+func TestFailedIncrementNamesSizeToRepeat(t *testing.T) {
+	t.Parallel()
+	p, data := pairtest.Start(t, 0, 0), pairtest.GenerateData(1, 2*imageSize)
+	p.RunCommand(nodeA, 0, "volume", "adopt", "old", "--path-a", createFile(t, data[:imageSize]), "--path-b", createFile(t, data))
+	p.RequireRefusal(nodeA, fmt.Sprint("must use --size ", 2*imageSize), "volume", "resize", "old", "--size", fmt.Sprint("+", imageSize))
+}
