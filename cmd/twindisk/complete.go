@@ -16,11 +16,12 @@ func newVolumeCompleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "complete", Short: "Write a crashed node's last logged writes to its images", Args: cobra.NoArgs,
 		Long: "A pair acknowledges small writes once both logs hold them. After a crash, run this before another\n" +
-			"program reads the images. The node must not be running. It does the same by itself when it starts.\n" +
-			"After a reboot only the peer could expose a restored log, so the command then needs --force, unless the\n" +
-			"witness lists this node alone. It never replays a log that it knows to be old.",
+			"program reads the images. The node must not be running. A start does the same only once the node\n" +
+			"serves or joins its peer. After a reboot only the peer could expose a restored log, so the command then\n" +
+			"needs --force, unless the witness lists this node alone. It never replays a log that it knows to be old.\n" +
+			"After the replay, it fails if the node is not in sync, or if the witness cannot confirm that it is.",
 	}
-	isForced := command.Flags().Bool("force", false, "state that the node's metadata was not restored")
+	isForced := command.Flags().Bool("force", false, "state that the node's metadata was not restored, and that the peer has not served alone")
 	return bindLocalNode(command, addAudit("complete-images", func(cmd *cobra.Command, local localNode, _ []string) error {
 		directory := local.config.MetadataDirectory()
 		files, err := os.ReadDir(directory)

@@ -170,7 +170,7 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 // their images, with the logs replayed, against the writes acknowledged before, during and after that call.
 func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
 	p.stopInSync(stop, nodes)
-	p.checkCompletedImages(p.hasLostPower, nodes...)
+	p.checkCompletedImages(p.hasLostPower, true, nodes...)
 }
 
 func (p *pair) stopInSync(stop func(), nodes []*node) {
@@ -190,12 +190,13 @@ func (p *pair) stopInSync(stop func(), nodes []*node) {
 func (p *pair) completeAndCheckImages(survivor *node) {
 	time.Sleep(acknowledgementDelay)
 	p.load.retainVersions()
-	p.checkCompletedImages(false, survivor)
+	p.checkCompletedImages(false, false, survivor)
 }
 
 // checkCompletedImages is checkStoppedImages after the offline command. Half of the time it then undoes
-// the command's writes, so that the next start must replay them too.
-func (p *pair) checkCompletedImages(isForced bool, nodes ...*node) {
+// the command's writes, so that the next start must replay them too. With mayBeExcluded, the command may report
+// that a running peer has excluded the node. The images must hold the same writes in that case.
+func (p *pair) checkCompletedImages(isForced, mayBeExcluded bool, nodes ...*node) {
 	var saved []*imageCopy
 	undoes := p.drawBool()
 	for _, server := range nodes {
@@ -214,7 +215,8 @@ func (p *pair) checkCompletedImages(isForced bool, nodes ...*node) {
 			if isForced {
 				command.Args = append(command.Args, "--force")
 			}
-			if output, err := command.CombinedOutput(); err != nil {
+			const exclusion = "the images have this node's logged writes, but may lack later ones: this node is excluded"
+			if output, err := command.CombinedOutput(); err != nil && (!mayBeExcluded || !strings.Contains(string(output), exclusion)) {
 				return fmt.Errorf("%w: %s", err, output)
 			}
 			return nil

@@ -80,15 +80,17 @@ func TestCompletionRefusesRecentBackupOfPairInSync(t *testing.T) {
 	})
 }
 
-func TestCompletionAfterCrashNeedsNoWitness(t *testing.T) {
+// Only the witness could tell that the peer has served alone since, so the command succeeds only on the operator's word.
+func TestReplayAfterCrashNeedsNoWitness(t *testing.T) {
 	runPayloadScenario(t, func(c *scenario) {
 		logged := c.logColdBlock(0)
 		c.crash(nodeA)
 		c.crash(nodeB)
 		c.Witness.SetDown(true)
 		for _, id := range bothNodes {
-			requireNoError(c.completeImages(id, false))
+			requireErrorText(c.completeImages(id, false), "have this node's logged writes", "--force")
 			c.requireInImage(id, 0, logged)
+			requireNoError(c.completeImages(id, true))
 		}
 	})
 }
@@ -202,5 +204,36 @@ func TestReplacedImageIsNoTornCopy(t *testing.T) {
 		}
 		err := c.execute(coldVolume, &block.Request{Op: block.OpRead, Offset: 3 * block.Size, Length: block.Size})
 		require(err != nil, "the block was served from a replaced image")
+	})
+}
+
+// With log_directory, the log stays the same while an earlier copy of the data directory is mounted by mistake.
+func TestStartOnOldDataDirectoryKeepsSeparateLog(t *testing.T) {
+	runPayloadScenario(t, func(c *scenario) {
+		disk := c.Hosts[c.primary].Disk
+		mountDataDirectory := func(snapshot world.DiskSnapshot) {
+			for _, path := range disk.ListPaths() {
+				if path != logPath && path != getTwinPath(logPath) {
+					disk.RestoreFile(snapshot, path)
+				}
+			}
+			c.start(c.primary)
+		}
+		c.excludeSecondary()
+		old := disk.TakeSnapshot()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 32))
+		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
+		c.RunFor(5 * time.Second)
+		c.cutPower(c.primary)
+		current := disk.TakeSnapshot()
+		for range 2 {
+			mountDataDirectory(old)
+			c.requireRefusal(c.primary, "rolled back")
+			c.stopAndWait(c.primary)
+			c.cutPower(c.primary)
+		}
+		mountDataDirectory(current)
+		c.awaitSoleRole(c.primary, recoveryTimeout)
+		c.requireReadable(coldVolume, 0, 32*block.Size)
 	})
 }

@@ -94,6 +94,9 @@ type Owner interface {
 	CheckVolumeHealth()
 	// HandleSlowRead is repeated while the opening of a volume waits for the read of a whole image.
 	HandleSlowRead()
+	// CompleteDeletedImage precedes the deletion of a volume whose image stays, and gives that the writes that only the log has.
+	// path leads to the image of a closed volume, or is empty. isKept is Tombstone.KeepsImage. An error prevents the deletion.
+	CompleteDeletedImage(t *task.Task, entry Entry, path string, isKept bool) error
 	// HandleDeletion precedes the removal of a deleted volume's files.
 	HandleDeletion(entry Entry)
 	// EraseLoggedPayloads durably removes the data of the closed volumes from the log.

@@ -27,7 +27,11 @@ func (c *volumeSet) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 			continue
 		}
 		entry, found := c.file.FindByID(tombstone.ID)
-		if !found {
+		if found {
+			if err := c.completeRemainingImage(t, entry, tombstone.KeepsImage); err != nil {
+				return err
+			}
+		} else {
 			entry, found = c.abandoned[tombstone.ID]
 		}
 		if !found {
@@ -50,6 +54,21 @@ func (c *volumeSet) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 	}
 	c.finishRemovals(t, target)
 	return nil
+}
+
+// completeRemainingImage does nothing for an image that the deletion of entry removes.
+func (c *volumeSet) completeRemainingImage(t *task.Task, entry Entry, isKept bool) error {
+	if !isKept && entry.Paths[c.Self] == "" || faultpoint.IsActive("deletion-leaves-image-incomplete") {
+		return nil
+	}
+	var path string
+	if c.volumes[entry.ID] == nil {
+		check := imageCheck{Image: c.locateImages(t, c.file.Catalog)[entry.ID], recordedIdentity: entry.Identities[c.Self]}
+		if check.isRecorded() {
+			path = check.Path
+		}
+	}
+	return c.Owner.CompleteDeletedImage(t, entry, path, isKept)
 }
 
 func (c *volumeSet) closeDeleted(t *task.Task, entry Entry) {

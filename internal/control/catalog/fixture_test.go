@@ -311,6 +311,8 @@ func (v *fakeVolume) AllocateImage(*task.Task) error { return nil }
 
 func (n *node) RemoveFromQuarantine(*task.Task, string) error { return nil }
 
+func (n *node) CompleteDeletedImage(*task.Task, Entry, string, bool) error { return nil }
+
 func (n *node) EraseLoggedPayloads(*task.Task) error { return nil }
 
 func (v *fakeVolume) MarkIncomplete(*task.Task) error {

@@ -16,10 +16,13 @@ import (
 
 // This file protects the data beyond an entry's size, which a growth overwrites with zeros.
 
-// checkGrowth refuses to grow the open volume of entry to size bytes if its image holds data in the added range.
+// checkGrowth refuses to grow the open volume of entry to size bytes if its image holds data in the added range, or is offline.
 // It exempts the files that the node has created, and a device that was named to be erased.
 func (c *volumeSet) checkGrowth(t *task.Task, volume Volume, entry Entry, size int64) error {
-	if size <= entry.Size || volume.IsOffline() || entry.Provisioning != admin.Adopted && entry.Paths[c.Self] == "" {
+	if size > entry.Size && volume.IsOffline() {
+		return fmt.Errorf("volume %s cannot grow while its image on node %s is offline: see `twindisk status` on that node", entry.Name, c.Self)
+	}
+	if size <= entry.Size || entry.Provisioning != admin.Adopted && entry.Paths[c.Self] == "" {
 		return nil
 	}
 	path := c.getImagePath(entry)
@@ -40,6 +43,16 @@ func (c *volumeSet) checkGrowth(t *task.Task, volume Volume, entry Entry, size i
 	}
 	return fmt.Errorf("%s on node %s holds data beyond the %d bytes of volume %s, which a growth would erase: "+
 		"save that data, or let twindisk overwrite it with `twindisk volume accept-image %[1]s` on that node", path, c.Self, entry.Size, entry.Name)
+}
+
+// checkMissedGrowth is checkGrowth for a volume that was closed while the peer grew it. local is this node's entry, or the zero value.
+func (c *volumeSet) checkMissedGrowth(t *task.Task, v *openedVolume, local Entry) error {
+	history, previous := v.GetHistory(t), v.entry
+	if local.Size == 0 && history.Stage != volumestate.Finished {
+		return nil // Nothing shows that the volume has had another size.
+	}
+	previous.Size = max(local.Size, history.InitializedSize)
+	return c.checkGrowth(t, v, previous, v.entry.Size)
 }
 
 // newInterruptibleRunner returns a RunOnImage that fails after InterruptGrowthCheck or a change of the connection.

@@ -47,7 +47,9 @@ func (c *volumeSet) reopenVolume(t *task.Task, entry Entry, image Image) (*opene
 		return nil, err
 	}
 	local, _ := c.file.FindByID(entry.ID)
-	err = v.RecoverReplica(t, v.isReplaced)
+	if err = c.checkMissedGrowth(t, v, local); err == nil {
+		err = v.RecoverReplica(t, v.isReplaced)
+	}
 	if err == nil && c.isFinishedOnPeer(entry) && entry.IsFinished() && !local.IsFinished() && v.GetHistory(t).Stage == volumestate.Unfinished {
 		err = v.MarkIncomplete(t)
 	}

@@ -46,6 +46,8 @@ type Machine struct {
 	requiresResync bool
 	// hasUnmirroredWrites means that an earlier process has served alone, and that no resync has finished since.
 	hasUnmirroredWrites bool
+	// isConfirmedCopy is the result of IsConfirmedCopy.
+	isConfirmedCopy bool
 	// logPosition is the latest argument of SetLogPosition.
 	logPosition LogPosition
 
@@ -96,7 +98,9 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	m.state.ForgottenTerm = max(m.state.ForgottenTerm, volatile.ForgottenTerm)
 	// Only the run directory can prove that the original files never reached a later state.
 	if volatile.Instance == 0 && state.Record.Term > 0 && config.Files.IsCopyOf(state.Files) && !faultpoint.IsActive("trust-copied-files") {
+		isOnlyCopied := m.state.Defect == NoDefect || m.state.IsOnlyCopied
 		m.markStateLost()
+		m.state.IsOnlyCopied = isOnlyCopied
 	}
 	m.state.IsOutdatedAfterRestart, m.state.StandaloneBootID, m.state.Files = false, "", config.Files
 	if faultpoint.IsActive("rebooted-node-is-up-to-date") {

@@ -37,7 +37,7 @@ func (m *Machine) RevokeUpToDate() {
 
 func (m *Machine) markDefect(defect ReplicaState) {
 	m.RevokeUpToDate()
-	m.volatile.HasHeldLease = false
+	m.volatile.HasHeldLease, m.state.IsOnlyCopied = false, false
 	if slices.Index(defectsBySeverity, defect) > slices.Index(defectsBySeverity, m.state.Defect) {
 		m.state.Defect = defect
 	}
@@ -61,8 +61,12 @@ func (m *Machine) FailDisk() {
 // MarkOutdated reports that the disk lacks data which it once held durably. Only a resync or an operator ends that.
 func (m *Machine) MarkOutdated() {
 	m.markDefect(Outdated)
-	m.session = nil
+	m.session, m.isConfirmedCopy = nil, false
 }
+
+// IsConfirmedCopy reports, during a forced promotion, that the store is a file-by-file copy, and that the witness has
+// confirmed its record and exposed no later state. Its log is then as trustworthy as that of a node that has lost power.
+func (m *Machine) IsConfirmedCopy() bool { return m.isConfirmedCopy && m.state.IsRolledBack }
 
 // markRolledBack marks the disk as outdated because any of its metadata may be older than its images.
 func (m *Machine) markRolledBack() {
@@ -132,7 +136,7 @@ func (m *Machine) RequireResync() {
 // BecomeTarget precedes the first write of a resync to a node that is no authority. If
 // its disk was rolled back, each volume durably awaits a full comparison by now.
 func (m *Machine) BecomeTarget() {
-	m.state.ForgottenTerm, m.state.IsRolledBack = 0, false
+	m.state.ForgottenTerm, m.state.IsRolledBack, m.state.IsOnlyCopied = 0, false, false
 	if m.state.Defect != Diverged && !faultpoint.IsActive("skip-inconsistent-mark") {
 		m.RevokeUpToDate()
 		if m.state.Defect != NoDefect || !m.isBeingReadmitted() {

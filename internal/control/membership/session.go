@@ -219,7 +219,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
 	m.session.isSynced, m.requiresResync, m.hasUnmirroredWrites, m.state.Defect = true, false, false, NoDefect
-	m.state.IsRolledBack = false
+	m.state.IsRolledBack, m.state.IsOnlyCopied = false, false
 	m.becomeUpToDate()
 }
 

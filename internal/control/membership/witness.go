@@ -163,6 +163,9 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if m.IsConfirmed() {
 		m.state.ConfirmedTerm, m.state.ForgottenTerm, m.volatile.HasSeenConfirmedRecord = m.state.Record.Term, 0, true
 	}
+	if !m.state.Record.promotes(m.config.Self) {
+		m.isConfirmedCopy = m.state.IsOnlyCopied && m.isListed() && (m.IsConfirmed() || faultpoint.IsActive("copy-needs-no-confirmation"))
+	}
 	m.observeLease(now)
 }
 

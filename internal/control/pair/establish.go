@@ -146,7 +146,7 @@ func (p *Pair) runInSession(t *task.Task, s *session, volumes []*volume, step fu
 // beginMerges returns the summaries of volumes.
 func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summaries, error) {
 	p.startPositions = nil
-	if err := s.Run(t, p.startLog); err != nil {
+	if err := s.Run(t, p.startLogForSession); err != nil {
 		return nil, err
 	}
 	// After a forced promotion of its peer, a node that rejoins is outdated too.

@@ -84,11 +84,8 @@ func (p *Pair) probeBlock(t *task.Task, v *volume, index int64) {
 	})
 }
 
-// noteCleanStop completes a drained volume's image, and spares its checked part the check after the next start.
+// noteCleanStop spares the checked part of a complete image the check after the next start.
 func (p *Pair) noteCleanStop(t *task.Task, v *volume) error {
-	if err := p.runOnVolume(t, v, v.Replica.WriteBack); err != nil {
-		p.logger.Error("the image lacks writes, which the next start replays", "volume", v.entry.Name, "error", err)
-	}
 	var info store.Info
 	path := v.imagePath
 	if err := t.Offload(func() (err error) { info, err = p.options.Files.Stat(path); return err }); err != nil || v.IsOffline() {

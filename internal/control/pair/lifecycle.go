@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -157,7 +158,7 @@ func (p *Pair) quiesce(t *task.Task, s *session, timeout time.Duration) error {
 }
 
 // Stop shuts the node down cleanly: it ends the volumes' requests, takes a
-// last checkpoint and releases the witness lease.
+// last checkpoint and releases the witness lease. ErrIncompleteImages means that every other step has succeeded.
 func (p *Pair) Stop(t *task.Task) error {
 	p.verifier.Stop()
 	stopAnnouncing := p.connector.AnnounceProgress(t)
@@ -191,7 +192,7 @@ func (p *Pair) Stop(t *task.Task) error {
 		}
 		return v.Disconnect(t)
 	})
-	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, p.noteCleanStop)
+	completionErr := p.completeImagesForStop(t)
 	if err := p.shared.Store.Stop(t); err != nil {
 		p.logger.Warn("cannot take the last checkpoint, so the next start replays the log", "error", err)
 	}
@@ -213,5 +214,5 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
-	return errors.Join(err, p.shared.Store.Close(t), t.Offload(p.superblockStore.Close))
+	return cmp.Or(errors.Join(err, p.shared.Store.Close(t), t.Offload(p.superblockStore.Close)), completionErr)
 }

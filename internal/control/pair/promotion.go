@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 )
@@ -89,9 +90,9 @@ func (p *Pair) acceptContent(t *task.Task) error {
 	if err := p.catalog.ForceTrust(t); err != nil {
 		return err
 	}
-	isRolledBack := new(p.machine.GetState()).MayBeRolledBack()
+	isRolledBack, isConfirmedCopy := new(p.machine.GetState()).MayBeRolledBack(), p.machine.IsConfirmedCopy()
 	if !p.log.isStarted {
-		p.completeUnlistedImages(t, isRolledBack)
+		p.completeUnlistedImages(t, isRolledBack && !isConfirmedCopy)
 	}
 	if err := p.startLog(t); err != nil {
 		return err
@@ -100,6 +101,9 @@ func (p *Pair) acceptContent(t *task.Task) error {
 		if v.IsIncomplete() {
 			_ = v.Disconnect(t) // The copied blocks may be the only ones left. After an error, the volume is offline too.
 			return nil
+		}
+		if isConfirmedCopy && !faultpoint.IsActive("promotion-rejects-log-of-copy") {
+			_ = v.CompleteOrKeepPayloads(t, true) // A block that stays unwritten fails its reads, and is reported.
 		}
 		return v.AcceptContent(t, isRolledBack)
 	})

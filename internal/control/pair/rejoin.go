@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
@@ -123,15 +124,17 @@ func (p *Pair) compareImages(t *task.Task, s *session) error {
 		p.comparison.TotalBytes += image.Size
 	}
 	_ = task.ForEach(t, images, comparisonParallelism, func(t *task.Task, image catalog.DiscardedImage) error {
-		differences, doneBytes := &rangeset.Set{}, int64(0)
+		differences, err := p.listUnwrittenBlocks(t, image)
+		var doneBytes int64
 		onChunk := func(chunkDifferences *rangeset.Set, offset int64) {
 			differences.AddSet(chunkDifferences)
 			p.comparison.DoneBytes, doneBytes = p.comparison.DoneBytes+offset-doneBytes, offset
 		}
-		err := p.catalog.ReadDiscardedImage(t, image, func(runOp catalog.ImageReader) error {
+		err = errors.Join(err, p.catalog.ReadDiscardedImage(t, image, func(runOp catalog.ImageReader) error {
 			return p.compareImage(t, s, image, runOp, onChunk)
-		})
+		}))
 		if err != nil {
+			p.logger.Warn("cannot compare an image, so all its blocks count as differing", "volume", image.Entry.Name, "error", err)
 			differences.Add(rangeset.Range{Count: image.Size / block.Size})
 		}
 		if onChunk(&rangeset.Set{}, image.Size); s.Err() == nil {
@@ -141,6 +144,22 @@ func (p *Pair) compareImages(t *task.Task, s *session) error {
 	})
 	p.reporter.AwaitStored(t)
 	return s.Err()
+}
+
+// listUnwrittenBlocks returns the blocks of image that have one version in the image and another in the log.
+// Nothing has ruled out a restored log, so either may be the later one, and the primary cannot have both.
+func (p *Pair) listUnwrittenBlocks(t *task.Task, image catalog.DiscardedImage) (*rangeset.Set, error) {
+	if faultpoint.IsActive("rejoin-ignores-payloads") {
+		return &rangeset.Set{}, nil
+	}
+	id := image.Entry.ID
+	v := p.findVolume(id)
+	if v == nil {
+		return p.shared.Store.ListPayloadBlocks(t, p.Scheduler, id, p.getPaths(id, ""), image.MayHaveMetadata)
+	}
+	blocks := &rangeset.Set{}
+	err := p.runOnVolume(t, v, func(t *task.Task) error { blocks = v.Replica.ListUnwrittenBlocks(t); return nil })
+	return blocks, err
 }
 
 // compareImage skips a blank image. One that the primary has no copy of differs as a whole.

@@ -31,7 +31,12 @@ type logState struct {
 	maxPayloadSize int
 	// incarnation is that of the stored record when the log was read.
 	incarnation string
+	// moveFiles is the argument of SetLogMover, or nil.
+	moveFiles func(*task.Task) error
 }
+
+// SetLogMover precedes Start, which then runs moveFiles before it opens the log. The peer waits as long as its task makes progress.
+func (p *Pair) SetLogMover(moveFiles func(*task.Task) error) { p.log.moveFiles = moveFiles }
 
 // DisablePayloadPath precedes Start, and makes every write take the base path. Tests stage that path's histories with it.
 func (p *Pair) DisablePayloadPath() { p.log.maxPayloadSize = -1 }
@@ -39,6 +44,11 @@ func (p *Pair) DisablePayloadPath() { p.log.maxPayloadSize = -1 }
 // openLog retries a read error for logRetryTimeout, because a log that counts as lost costs a full comparison, and
 // a forced promotion if the peer has a fault too.
 func (p *Pair) openLog(t *task.Task) error {
+	if p.log.moveFiles != nil {
+		if err := p.log.moveFiles(t); err != nil {
+			return err
+		}
+	}
 	for deadline := p.Now() + logRetryTimeout; ; t.Sleep(logRetryInterval) {
 		if err := p.readLog(t); err != nil {
 			return err
@@ -76,8 +86,10 @@ func (p *Pair) readLog(t *task.Task) (err error) {
 	})
 	if err != nil {
 		p.shared.Store = nil
+		return err
 	}
-	return err
+	p.shared.Store.MarkProvisional()
+	return nil
 }
 
 func (p *Pair) isListedAlone() bool {

@@ -100,7 +100,7 @@ func (v *volume) GetHistory(t *task.Task) (history replica.History) {
 }
 
 func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Image.Run(t, op) })
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Image.RunThroughPayloads(t, op) })
 }
 
 func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
@@ -137,7 +137,7 @@ func (v *volume) ReopenImage(t *task.Task, isReplaced bool) error {
 		}
 		err := v.Replica.Image.Open(t, false)
 		if err == nil {
-			_ = v.Replica.WriteBack(t) // The log keeps the payloads that fail.
+			_ = v.Replica.WriteBack(t) // It retries by itself, and a stop reports what is left.
 		}
 		return err
 	})

@@ -102,3 +102,10 @@ func TestInvalidScopeIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestRunFailsIfVolumeGoesOffline(t *testing.T) {
+	f := newFixture(t)
+	f.volumes[1].isOfflineAfterScan = true
+	_, err := f.primary.runVerify(admin.Scope{})
+	require.ErrorIs(t, err, errVolumeOffline)
+}

@@ -31,6 +31,7 @@ const (
 var (
 	errStalled       = fmt.Errorf("a scan of the volume has made no progress for at least %v", stallCheckCount*stallCheckInterval)
 	errVolumeDeleted = errors.New("the volume was deleted")
+	errVolumeOffline = errors.New("the volume has gone offline: see `twindisk status`")
 	errNotServing    = errors.New("this node has stopped serving")
 	errPeerConnected = errors.New("the peer has connected")
 )
@@ -151,10 +152,13 @@ func (c *comparer) findInterruption(job comparison) error {
 		return errPeerConnected
 	case !state.IsServing:
 		return errNotServing
-	case !isListed:
-		return errVolumeDeleted
+	case isListed:
+		return nil
 	}
-	return nil
+	if _, isOffline := volumeList(c.Node.ListOfflineVolumes()).searchID(job.volume.ID); isOffline {
+		return errVolumeOffline
+	}
+	return errVolumeDeleted
 }
 
 // compareRange runs one scan, and marks the earlier reports as repaired where it finds the copies good.

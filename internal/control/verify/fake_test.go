@@ -37,9 +37,10 @@ type fakeVolume struct {
 	// reports those in unreadable and undecided. A repair's job repairs the undecided ones.
 	failing, damaged, unreadable, undecided rangeset.Set
 	// A scan passes the blocks in unsynced without a report.
-	unsynced     rangeset.Set
-	failureDelay time.Duration
-	isHung       bool
+	unsynced           rangeset.Set
+	failureDelay       time.Duration
+	isHung             bool
+	isOfflineAfterScan bool
 	// compared holds the blocks that a scan has compared.
 	compared  rangeset.Set
 	scanCount int
@@ -105,14 +106,18 @@ func (n *fakeNode) GetState() State {
 	return State{IsPrimary: isPrimary, IsServing: isPrimary, IsInSync: connection.IsReady() && !n.fixture.isResyncing, Connection: connection}
 }
 
-func (n *fakeNode) ListVolumes() (volumes []Volume) {
+func (n *fakeNode) ListVolumes() []Volume { return n.listVolumes(false) }
+
+func (n *fakeNode) listVolumes(isOffline bool) (volumes []Volume) {
 	for _, volume := range n.fixture.volumes {
-		volumes = append(volumes, volume.Volume)
+		if isOffline == (volume.isOfflineAfterScan && volume.scanCount > 0) {
+			volumes = append(volumes, volume.Volume)
+		}
 	}
 	return volumes
 }
 
-func (n *fakeNode) ListOfflineVolumes() []Volume { return nil }
+func (n *fakeNode) ListOfflineVolumes() []Volume { return n.listVolumes(true) }
 
 func (n *fakeNode) AwaitServing(*task.Task) error { return nil }
 

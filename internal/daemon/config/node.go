@@ -114,7 +114,7 @@ type Node struct {
 	// The default is 128MiB up to 4 TB of volumes, and grows with them to at most 1GiB.
 	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
 	// LogDirectory is an existing directory for the log, such as one on a faster disk. The next start moves the log
-	// there, and leaves links in metadata/. Without the key, the log stays where it is.
+	// there, and leaves links in metadata/. Only the files that those lead to are in use. Without the key, or if the move fails, the log stays where it is.
 	LogDirectory string `toml:"log_directory,omitempty"`
 	// LogSize is the size of each of a new log's two files, from 256KiB to 64GiB.
 	// The default is 256MiB, or 1/32 of a smaller file system.

@@ -17,7 +17,7 @@ import (
 // minRunDirectoryBytes covers the small files that a start writes.
 const minRunDirectoryBytes = 64 << 10
 
-// CheckStorage checks that this process could open the images, and write the data and run directories. It does not disturb a running node.
+// CheckStorage checks that this process could open the images, and the log, and write its directories. It does not disturb a running node.
 func CheckStorage(settings *config.Node) error {
 	disk, err := store.NewDisk()
 	if err != nil {
@@ -25,7 +25,7 @@ func CheckStorage(settings *config.Node) error {
 	}
 	err = catalog.CheckStoredImages(disk, settings.Node, settings.MetadataDirectory(), settings.VolumeDirectory())
 	return errors.Join(err, checkDirectory("data_directory", settings.DataDirectory), checkDirectory("run_directory", settings.RunDirectory),
-		checkRunDirectory(settings), disk.Close())
+		checkRunDirectory(settings), checkLogFiles(settings), disk.Close())
 }
 
 // checkDirectory checks that this process may create files in the directory at path, or could create that directory.

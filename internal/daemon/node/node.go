@@ -24,6 +24,7 @@ import (
 	"twindisk/internal/base/cpu"
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/logging"
+	"twindisk/internal/base/task"
 	"twindisk/internal/base/version"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
@@ -85,7 +86,9 @@ func Run(ctx context.Context, settings *config.Node) error {
 		go n.publishStatus(ctx)
 		time.AfterFunc(prefaultDelay, prefaultHeap)
 		<-ctx.Done()
-		err = n.stop()
+		if err = n.stop(); errors.Is(err, pair.ErrIncompleteImages) && errors.Is(context.Cause(ctx), ErrRestart) {
+			err = nil // The next process has the log.
+		}
 	} else if errors.Is(err, errStartAbandoned) {
 		logger.Info(err.Error())
 		err = nil
@@ -142,6 +145,7 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 	if n.service.pair, err = n.frontend.start(options); err != nil {
 		return err
 	}
+	n.service.pair.SetLogMover(func(t *task.Task) error { return moveLogFiles(t, n.config, n.logger) })
 	n.frontend.vms.start(n.frontend.serveAnnounced)
 	if err := n.startPair(ctx, slowStart); err != nil {
 		return err

@@ -3,6 +3,7 @@ package replication
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
@@ -57,15 +58,22 @@ func (v *Volume) CompleteImage(t *task.Task, isRolledBack bool) (blockCount int6
 	return v.Replica.CompleteImage(t, isRolledBack)
 }
 
-// CompleteOrKeepPayloads is Replica.CompleteImage. After an error, it saves the payloads in the quarantine instead.
-func (v *Volume) CompleteOrKeepPayloads(t *task.Task, isRolledBack bool) error {
-	if !isRolledBack {
-		v.keepReplacedBlocks(t)
+// ErrPayloadsNotKept means that neither the image nor the quarantine has taken a volume's payloads.
+var ErrPayloadsNotKept = errors.New("the quarantine has not taken them either")
+
+// CompleteOrKeepPayloads makes the image hold every payload. Only with mayReplay does it write those that table A has not accepted.
+// Before it returns an error, it saves the payloads in the quarantine instead.
+func (v *Volume) CompleteOrKeepPayloads(t *task.Task, mayReplay bool) error {
+	if v.Replica.WriteBack(t) == nil && v.Replica.ListUnwrittenBlocks(t).IsEmpty() {
+		return nil
 	}
-	_, err := v.Replica.CompleteImage(t, isRolledBack)
-	if err != nil {
-		v.Replica.RejectPayloads()
-		v.keepRejectedPayloads(t)
+	err := errors.New("the log's last writes are not written back")
+	if mayReplay {
+		v.keepReplacedBlocks(t)
+		_, err = v.Replica.CompleteImage(t, false)
+	}
+	if err != nil && !v.keepBlocks(t, v.Replica.VisitPayloads) {
+		return fmt.Errorf("%w, and %w", err, ErrPayloadsNotKept)
 	}
 	return err
 }

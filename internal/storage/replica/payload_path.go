@@ -227,6 +227,7 @@ func (r *Replica) VisitReplacedBlocks(t *task.Task, visit func(index int64, cont
 // AcceptPayloads starts the write-back of the replayed payloads, once table A has not found the log rolled back.
 // Those of an earlier state would replace later writes.
 func (r *Replica) AcceptPayloads() {
+	r.store.isProvisional.Store(false)
 	if r.writeBack.isSuspended {
 		r.writeBack.isSuspended = false
 		r.queueWriteBack(allBlocks)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/checksum"
@@ -80,6 +81,8 @@ type Store struct {
 	failure, checkpointErr atomic.Pointer[error]
 
 	isStarted atomic.Bool
+	// isProvisional lasts from MarkProvisional until a replica's AcceptPayloads.
+	isProvisional atomic.Bool
 	payloadState
 
 	// Only the log's executor uses the remaining fields. lock serializes Start, checkpoints and changes of replicas.
@@ -157,6 +160,14 @@ func (s *Store) GetLogLoss() error {
 	}
 	return nil
 }
+
+// MarkProvisional makes the store keep the entries that it has found, as far as the ring permits, until table A accepts a replica.
+// The replicas may be an earlier copy of those that have written the log, which still need these entries.
+func (s *Store) MarkProvisional() {
+	s.isProvisional.Store(!faultpoint.IsActive("provisional-store-retires-log"))
+}
+
+func (s *Store) mustKeepEntries() bool { return s.isProvisional.Load() && len(s.replicas) > 0 }
 
 // Start makes the log writable, unless it is already. It erases a log that GetLogLoss describes.
 // Every existing replica must be open, since the store retires the entries of all others.
@@ -257,6 +268,9 @@ func (s *Store) handlePressure() {
 func (s *Store) relievePressure(t *task.Task) {
 	for delay := pollInterval; s.phase != storeStopped; delay = min(2*delay, retryDelay) {
 		t.Sleep(delay)
+		if s.mustKeepEntries() && s.log.GetFreeBytes() > s.log.GetSize()/3 { // Writers wait below a quarter.
+			continue
+		}
 		hadFailed := s.GetCheckpointError() != nil
 		err := s.Checkpoint(t)
 		if err == nil && s.log.GetFreeBytes() >= s.log.GetSize()/2 {
@@ -354,12 +368,12 @@ func (s *Store) removeReplica(t *task.Task, r *Replica) {
 	})
 }
 
-// Stop takes the last checkpoint, so that the next start replays nothing. It precedes the Close of the replicas.
+// Stop takes the last checkpoint, so that the next start replays nothing, unless the store is provisional. It precedes the Close of the replicas.
 func (s *Store) Stop(t *task.Task) error {
 	return s.runLocked(t, func(t *task.Task) error {
 		previous := s.phase
 		s.phase = storeStopped
-		if previous != storeStarted {
+		if previous != storeStarted || s.mustKeepEntries() {
 			return nil
 		}
 		return s.checkpointLocked(t, false)

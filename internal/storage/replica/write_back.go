@@ -103,12 +103,22 @@ func (r *Replica) startPass() {
 	})
 }
 
-// WriteBack makes the image durably hold every payload, unless those await AcceptPayloads.
+// ErrPayloadsSuspended means that the image lacks payloads which await AcceptPayloads.
+var ErrPayloadsSuspended = errors.New("neither the peer nor the witness has confirmed the log, so it is not replayed")
+
+// WriteBack makes the image durably hold every payload that is not rejected, or fails. Later passes retry accepted ones.
 func (r *Replica) WriteBack(t *task.Task) error {
 	if r.writeBack.isSuspended {
-		return nil
+		if r.findUnwrittenBlocks(t, &r.Image.payloads).IsEmpty() || faultpoint.IsActive("stop-ignores-suspended-payloads") {
+			return nil
+		}
+		return ErrPayloadsSuspended
 	}
-	return r.writeBackBlocks(t, allBlocks)
+	err := r.writeBackBlocks(t, allBlocks)
+	if err != nil {
+		r.scheduleWriteBack()
+	}
+	return err
 }
 
 // CompleteImage follows Open, accepts the payloads on an operator's word, and returns the number of their blocks.
@@ -226,13 +236,23 @@ func (w *writeBack) handleWrite() {
 // stopWriteBack completes the image if it can, and frees the payloads.
 func (r *Replica) stopWriteBack(t *task.Task) {
 	w := &r.writeBack
-	_ = r.WriteBack(t) // The log or the checkpoint still has what fails.
+	if !w.isSuspended {
+		_ = r.writeBackBlocks(t, allBlocks) // A caller that hands the image over has had this error from WriteBack.
+	}
 	w.isSuspended = true
 	w.lock.Lock(t)
 	defer w.lock.Unlock()
 	r.Image.payloads.dropReferences(w.queue)
 	w.queue = nil
 	r.Image.payloads.clear()
+}
+
+// RunThroughPayloads is Run for an op that changes nothing. A Read sees the payloads.
+func (i *Image) RunThroughPayloads(t *task.Task, op *store.Op) error {
+	if op.Kind != store.Read {
+		return i.Run(t, op)
+	}
+	return i.readThroughPayloads(op, func() error { return i.Run(t, op) })
 }
 
 // readThroughPayloads passes op to read, unless payloads cover it, and gives it their content.

@@ -91,3 +91,10 @@ func (d *Disk) ExchangeFiles(first, second string) {
 	d.world.Tracef("%s: %s and %s are exchanged", d.host.Node, first, second)
 	d.files[first], d.files[second] = d.files[second], d.files[first]
 }
+
+// RenameFile moves an existing file, which keeps its identity.
+func (d *Disk) RenameFile(oldPath, newPath string) {
+	d.world.Tracef("%s: %s is renamed to %s", d.host.Node, oldPath, newPath)
+	d.files[newPath] = d.files[oldPath]
+	delete(d.files, oldPath)
+}

@@ -1,0 +1,8 @@
+# Tests changed with `volume complete`
+
+Both follow from [L741](../bugs/L741-complete-accepts-outdated-image.md): the command now fails if the images may lack writes that the peer has acknowledged. Each checks the same bytes as before.
+
+| Test | Before | Now |
+|---|---|---|
+| `TestCompletionAfterCrashNeedsNoWitness`, now `TestReplayAfterCrashNeedsNoWitness` | Without the witness, the command writes the payload and succeeds | It writes the payload and fails with the advice `--force`, and then succeeds with that |
+| The campaign's `checkCompletedImages` | The command succeeds on a node that was killed in sync | It may also fail with exactly the error that the log is replayed and the node excluded. A stopped sole node must still succeed |
