@@ -474,3 +474,35 @@ func TestUnsyncedCopyIsNotOverwrittenByTornOne(t *testing.T) {
 		c.requireIdentical(failedVolume, index, 1)
 	})
 }
+
+// No guest's write waits for the primary's disk, whose other files keep working.
+func TestPrimaryWithHungImageNeverExcludesItsPeer(t *testing.T) {
+	for name, test := range map[string]struct {
+		request       block.Request
+		isWitnessDown bool
+	}{
+		"write-back":                     {request: block.Request{Op: block.OpWrite, Length: block.Size}},
+		"read":                           {request: block.Request{Op: block.OpRead, Length: block.Size}},
+		"write-back without the witness": {request: block.Request{Op: block.OpWrite, Length: block.Size}, isWitnessDown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.isIdle = true
+				requireNoError(c.writeBlocks(c.primary, failedVolume, 0, 16))
+				c.RunFor(time.Second)
+				c.Witness.SetDown(test.isWitnessDown)
+				disk, a, request := c.Hosts[c.primary].Disk, c.nodes[c.primary].attachments[failedVolume], test.request
+				disk.GetExtraDelay = func(path string, _ *store.Op) time.Duration {
+					return map[bool]time.Duration{true: 45 * time.Second}[path == getImagePath(failedVolume)]
+				}
+				a.Executor.Post(func() { c.submit(a, &request, func() {}) })
+				c.After(8*time.Second, func() { c.Witness.SetDown(false) })
+				require(c.RunUntil(40*time.Second, func() bool { return c.record.Degraded }) && c.isExcluded(c.primary), "the record is %+v", c.record)
+				c.awaitSoleServer(c.secondary, time.Second)
+				disk.GetExtraDelay = nil
+				c.RunFor(45 * time.Second)
+				c.requireRecovery(divergence.Unverifiable)
+			})
+		})
+	}
+}

@@ -55,7 +55,7 @@ type proposal struct {
 	isSent bool
 	// isFirstAttempt means that the running call is the first one that may send it, and isRefused that the witness has refused that call.
 	isFirstAttempt, isRefused bool
-	// exclusionRetryAt is the earliest start of the next exclusion after that refusal.
+	// exclusionRetryAt is the earliest start of the next exclusion, after that refusal or ReportHungDisk.
 	exclusionRetryAt time.Duration
 }
 
@@ -284,6 +284,11 @@ func (m *Machine) needsExclusion(now time.Duration) bool {
 		return !s.isReady && now > s.startedAt+m.config.TakeoverTimeout
 	}
 	return !s.isSynced && !s.plan.IsAuthority[m.config.Self.Peer()] // Such a primary does not serve.
+}
+
+// ReportHungDisk is repeated while this node's disk makes no progress. It postpones any exclusion, since only the peer could serve alone.
+func (m *Machine) ReportHungDisk(now time.Duration) {
+	m.proposal.exclusionRetryAt = max(m.proposal.exclusionRetryAt, now+m.config.PeerTimeout)
 }
 
 // FinishSync reports that the volumes are drained and synced.

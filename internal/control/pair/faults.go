@@ -13,6 +13,7 @@ import (
 	"twindisk/internal/control/peer"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/platform/store"
+	"twindisk/internal/storage/replica"
 )
 
 // This file remembers the faults of disks and links, so that a status names them before their effects.
@@ -51,11 +52,14 @@ func (p *Pair) measureFaults(runningTime time.Duration) (linkStall store.Stall) 
 	f := &p.faults
 	f.diskMeters, f.linkMeters = append(f.diskMeters[:0], &p.metaStall, &p.shared.Store.Stall), f.linkMeters[:0]
 	for _, v := range p.volumes {
-		f.diskMeters, f.linkMeters = append(f.diskMeters, &v.Replica.Image.Stall), append(f.linkMeters, &v.PeerStall)
+		f.diskMeters, f.linkMeters = append(f.diskMeters, &v.Replica.Image.Stall, &v.Replica.Image.ReadStall), append(f.linkMeters, &v.PeerStall)
 	}
 	previous := f.diskStall.Duration
 	if f.diskStall = f.diskMonitor.Measure(runningTime, f.diskMeters); previous <= p.options.DiskTimeout && p.isDiskStalled() {
 		p.logger.Error("the disk makes no progress", "disk_timeout", p.options.DiskTimeout)
+	}
+	if p.isDiskHung() && !faultpoint.IsActive("hung-node-excludes-peer") {
+		p.machine.ReportHungDisk(p.Now())
 	}
 	if (p.policy.Serve || p.machine.IsInSync()) && !p.wasRecentlyFull() { // Otherwise nothing tries the disk again.
 		f.fullAt = 0
@@ -73,6 +77,20 @@ func (p *Pair) measureFaults(runningTime time.Duration) (linkStall store.Stall) 
 }
 
 func (p *Pair) isDiskStalled() bool { return p.faults.diskStall.Duration > p.options.DiskTimeout }
+
+// isDiskHung is isDiskStalled, but gives the disk more time if only reads wait. It may be recovering a sector.
+func (p *Pair) isDiskHung() bool {
+	stall, timeout := p.faults.diskStall, p.options.DiskTimeout
+	return p.isDiskStalled() && (stall.OldestChangeAge > timeout/lagLimitDivisor || stall.Duration > replica.SlowReadTimeoutFactor*timeout)
+}
+
+// getReportedStall returns peer.Health.DiskStall. Above the timeout it makes a secondary take over, so a primary first resigns.
+func (p *Pair) getReportedStall() time.Duration {
+	if p.machine.IsPrimary() && !p.isDiskHung() && !faultpoint.IsActive("stalled-read-ends-connection") {
+		return min(p.faults.diskStall.Duration, p.options.DiskTimeout)
+	}
+	return p.faults.diskStall.Duration
+}
 
 func (p *Pair) wasRecentlyFull() bool {
 	return p.faults.fullAt != 0 && p.Now() < p.faults.fullAt+fullDiskPeriod

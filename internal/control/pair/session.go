@@ -90,7 +90,7 @@ func (o connectionOwner) HandleDialResult(err error) {
 }
 
 func (o connectionOwner) GetHealth() peer.Health {
-	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
+	health := peer.Health{DiskStall: o.pair.getReportedStall(), IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
 	health.DiskFault, health.DeferredVolumeCount = o.pair.faults.getDiskFault(), o.pair.countDeferredVolumes()
 	health.DiskDelay, health.RoleReturn = o.pair.faults.diskStall.OldestAge, o.pair.describeRoleReturn()
 	health.RequestsHandicap = o.pair.slowCopy.needsHandicap(lag.Remote, o.pair.Now())

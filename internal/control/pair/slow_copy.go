@@ -47,10 +47,8 @@ func (p *Pair) watchCopies(now, peerDelay time.Duration) {
 		c.detector = lag.Detector{Limit: p.options.DiskTimeout / lagLimitDivisor}
 		return
 	}
-	// A read of a slow sector is no reason to move the role. A loop that is blocked in the kernel does not answer.
-	isWriteWaiting := c.isMeasuring || c.behind.Node == p.options.Self && c.behindAt != 0 && now < c.behindAt+c.detector.Limit
 	isStalled := peer.IsOnlyStalledDisk(p.faults.diskStall.Duration, s.GetPeerHealth().DiskStall, p.options.DiskTimeout)
-	if isWriteWaiting && isStalled && p.mayResign(s) {
+	if isStalled && p.isDiskHung() && p.mayResign(s) {
 		p.resign(peer.DiskStalled)
 		return
 	}

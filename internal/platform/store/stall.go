@@ -9,6 +9,9 @@ import (
 // without reading a clock per operation. Operations belong to one of two phases: the current one, which
 // new operations join, and the previous one. The monitor exchanges them once the previous one is empty.
 type StallMeter struct {
+	// IsForReads is constant, and excepts the operations from Stall.OldestChangeAge.
+	IsForReads bool
+
 	phase  atomic.Uint32
 	counts [2]atomic.Int32
 	// hasProgress means that a long operation of that phase has finished a step.
@@ -62,6 +65,8 @@ type Stall struct {
 	Duration time.Duration
 	// OldestAge is a lower bound on the age of the oldest operation, or of its latest step.
 	OldestAge time.Duration
+	// OldestChangeAge is OldestAge without the reads.
+	OldestChangeAge time.Duration
 	// IsBusy means that some operation has been in flight since the previous measurement.
 	IsBusy bool
 }
@@ -78,6 +83,9 @@ func (m *StallMonitor) Measure(now time.Duration, meters []*StallMeter) (stall S
 		sample := meter.sample(now)
 		stall.OldestAge, completedAge = max(stall.OldestAge, sample.pendingAge), max(completedAge, sample.completedAge)
 		stall.IsBusy = stall.IsBusy || sample.isPending
+		if !meter.IsForReads {
+			stall.OldestChangeAge = max(stall.OldestChangeAge, sample.pendingAge)
+		}
 	}
 	// The factor allows for a queue that is not quite fair.
 	if 2*completedAge >= stall.OldestAge {

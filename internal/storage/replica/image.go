@@ -24,7 +24,7 @@ type Image struct {
 	// IsThick keeps the image allocated through discards, resyncs and repairs. It is set before use.
 	IsThick bool
 	// Stall measures the replica's operations that wait for a disk. Any goroutine may read it.
-	Stall store.StallMeter
+	Stall, ReadStall store.StallMeter
 
 	store     *Store
 	scheduler *task.Scheduler
@@ -90,10 +90,14 @@ func (i *Image) close(t *task.Task) error {
 
 // Run runs op. Outside this package, op must not change the content.
 func (i *Image) Run(t *task.Task, op *store.Op) error {
-	token := i.Stall.Begin()
-	defer i.Stall.End(token)
+	meter := &i.Stall
+	if op.Kind == store.Read {
+		meter = &i.ReadStall
+	}
+	token := meter.Begin()
+	defer meter.End(token)
 	if op.Kind == store.Discard || op.Kind == store.WriteZeros {
-		op.OnProgress = func() { i.Stall.RecordProgress(token) }
+		op.OnProgress = func() { meter.RecordProgress(token) }
 	}
 	return store.RunOp(t, i.file, op)
 }

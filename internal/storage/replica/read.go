@@ -45,7 +45,7 @@ func (r *Replica) StartRead(d *Read, blocks rangeset.Range, buffer []byte) {
 	if d.replica == nil {
 		d.lookup.OnDone, d.disk.OnDone = d.handlePartDone, d.handleDiskDone
 	}
-	d.replica, d.pendingCount, d.stallToken, d.startedAt = r, 2, r.Image.Stall.Begin(), r.Now()
+	d.replica, d.pendingCount, d.stallToken, d.startedAt = r, 2, r.Image.ReadStall.Begin(), r.Now()
 	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
 	d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]
 	d.payloads = r.Image.payloads.retain(d.payloads[:0], blocks)
@@ -69,7 +69,7 @@ func (d *Read) getBlocks() rangeset.Range {
 
 func (d *Read) handleDiskDone() {
 	image := &d.replica.Image
-	image.Stall.End(d.stallToken)
+	image.ReadStall.End(d.stallToken)
 	overlayPayloads(d.payloads, d.lookup.First, d.disk.Data)
 	image.payloads.dropReferences(d.payloads)
 	if d.disk.Err != nil {

@@ -97,7 +97,7 @@ type Replica struct {
 func New(owner *Store, scheduler *task.Scheduler, volumeID uint64, paths Paths) *Replica {
 	r := &Replica{Scheduler: scheduler, store: owner, volumeID: volumeID, metadataPrefix: paths.MetadataPrefix}
 	r.Image.Path, r.Image.store, r.Image.scheduler = paths.Image, owner, scheduler
-	r.Image.payloads.nodeUsedCount = &owner.payloadCount
+	r.Image.payloads.nodeUsedCount, r.Image.ReadStall.IsForReads = &owner.payloadCount, true
 	r.writer = owner.log.NewWriter(scheduler.Executor)
 	return r
 }

@@ -12,15 +12,15 @@ import (
 	"twindisk/internal/platform/store"
 )
 
-// This file lets scans pass a sector that the disk tries to recover for seconds. Such a read counts as a stall, which ends the
+// This file lets scans pass a sector that the disk tries to recover for seconds. On a secondary such a read is a stall, which ends the
 // connection and with it the scan. So the image remembers the result, and the next scan does not run into the same stall.
 
 const (
 	// A block whose read has failed slowly is read again after a delay, which grows from minRereadDelay by rereadDelayFactor.
 	// It must outgrow the time that a resync takes for all such blocks.
 	minRereadDelay, maxRereadDelay, rereadDelayFactor = 30 * time.Second, 24 * time.Hour, 4
-	// A read that is known to be slow becomes a stall after slowReadTimeoutFactor times the disk timeout.
-	slowReadTimeoutFactor = 6
+	// SlowReadTimeoutFactor multiplies the disk timeout after which a read that is known to be slow becomes a stall.
+	SlowReadTimeoutFactor = 6
 )
 
 // slowReads describes the latest reads of scans that took over half the disk timeout. The zero value is empty.
@@ -111,19 +111,19 @@ func (i *Image) isSlowSince(startedAt time.Duration) bool {
 
 // runSlowRead is Run with a longer timeout. The operations that wait behind op keep theirs.
 func (i *Image) runSlowRead(t *task.Task, op *store.Op) error {
-	token, isDone := i.Stall.Begin(), false
-	interval, deadline := i.store.options.DiskTimeout/5, i.scheduler.Now()+(slowReadTimeoutFactor-1)*i.store.options.DiskTimeout
+	token, isDone := i.ReadStall.Begin(), false
+	interval, deadline := i.store.options.DiskTimeout/5, i.scheduler.Now()+(SlowReadTimeoutFactor-1)*i.store.options.DiskTimeout
 	var renewToken func()
 	renewToken = func() {
 		if !isDone && i.scheduler.Now() < deadline {
-			i.Stall.End(token)
-			token = i.Stall.Begin()
+			i.ReadStall.End(token)
+			token = i.ReadStall.Begin()
 			i.scheduler.After(interval, renewToken)
 		}
 	}
 	i.scheduler.After(interval, renewToken)
 	err := store.RunOp(t, i.file, op)
 	isDone = true
-	i.Stall.End(token)
+	i.ReadStall.End(token)
 	return err
 }
