@@ -1,5 +1,7 @@
 # One failed image
 
+[Withdrawn in 0.6.0](no-outdated-replica.md).
+
 ## Problem
 
 Any failed write of an image, `ENOSPC` too, gave up the whole node. One read-only logical volume left 40 volumes with one copy (S27), and on the primary it restarted every VM.
