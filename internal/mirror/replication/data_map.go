@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/mirror/wire"
 	"twindisk/internal/storage/datamap"
+	"twindisk/internal/storage/volumestate"
 )
 
 // Layout tells a scan which blocks it must read.
@@ -19,8 +20,8 @@ type Layout struct {
 }
 
 // mapLocal reports a truncated image, which it extends.
-func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
-	dataMap, err := v.Replica.MapData(t, blocks)
+func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range, isTarget bool) (datamap.Map, error) {
+	dataMap, err := v.Replica.MapData(t, blocks, isTarget)
 	if dataMap.Missing.Count > 0 {
 		v.report([]divergence.Report{v.newReport(dataMap.Missing, divergence.SizeMismatch, &v.shared.Self, false)})
 	}
@@ -29,7 +30,8 @@ func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (datamap.Map, err
 
 // mapForScan also checks the checksum table's two files, so that verify covers them too.
 func (v *Volume) mapForScan(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
-	dataMap, err := v.mapLocal(t, blocks)
+	isTarget := v.secondary != nil && v.Replica.GetCondition() != volumestate.Current // A secondary does not know its role.
+	dataMap, err := v.mapLocal(t, blocks, isTarget || v.caller != nil && v.comparison.roles[local] != recovery.PeerListed)
 	if err == nil {
 		v.Replica.ScrubTable(t, rangeset.Between(blocks.First, dataMap.End))
 	}
@@ -66,15 +68,9 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	}
 	layout := Layout{Covered: rangeset.Between(blocks.First, min(own.End, peer.End))}
 	layout.Data = datamap.Merge(layout.Covered, own, peer)
-	// A hole proves nothing where the source has lost its checksums, or while a write to it has failed.
-	sets := v.Replica.GetSets()
-	for run := range sets.Open.Runs(layout.Covered) {
+	// A hole proves nothing while a write to it has failed.
+	for run := range v.Replica.GetSets().Open.Runs(layout.Covered) {
 		layout.Data.Add(run)
-	}
-	if c == nil || v.comparison.roles[local] == recovery.PeerListed {
-		for run := range sets.Bad.Runs(layout.Covered) {
-			layout.Data.Add(run)
-		}
 	}
 	for index, missing := range []rangeset.Range{own.Missing, peer.Missing} {
 		if node := v.shared.Self ^ block.NodeID(index); missing.Count > 0 {
@@ -120,7 +116,10 @@ func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool) {
 
 // AcceptAllHoles gives each hole of an adopted image that no guest has used the checksum of zeros, on a node without its peer.
 func (v *Volume) AcceptAllHoles(t *task.Task) error {
-	return datamap.Walk(t, v.GetBlocks(), v.Replica.MapData, func(part rangeset.Range, data *rangeset.Set) error {
+	mapData := func(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
+		return v.Replica.MapData(t, blocks, true)
+	}
+	return datamap.Walk(t, v.GetBlocks(), mapData, func(part rangeset.Range, data *rangeset.Set) error {
 		for hole := range datamap.ListHoles(part, data) {
 			v.Replica.AcceptHole(hole)
 		}

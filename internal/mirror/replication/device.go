@@ -285,7 +285,7 @@ func (v *Volume) listExtents(t *task.Task, op *operation) {
 	request.Extents = request.Extents[:0]
 	// A block that is copied from the peer while the map is made may be neither in the map nor uncompared afterwards.
 	data := v.collectUncompared(op.header.Blocks)
-	dataMap, err := v.mapLocal(t, op.header.Blocks)
+	dataMap, err := v.mapLocal(t, op.header.Blocks, false)
 	if err != nil {
 		v.complete(op, block.ErrIO)
 		return

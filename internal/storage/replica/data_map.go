@@ -9,8 +9,18 @@ import (
 )
 
 // MapData lists the blocks that the image, the table or an open record says may hold data. It extends a truncated image.
-func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
+// A bad block counts as data, since its hole proves nothing. isTarget omits those, for a replica whose content is about to be replaced or first recorded.
+func (r *Replica) MapData(t *task.Task, blocks rangeset.Range, isTarget bool) (datamap.Map, error) {
 	hasUnknownSums := r.state.Table.HasUnknown(blocks.First, blocks.Count)
+	var uncertain rangeset.Set
+	addBad := func() {
+		if !isTarget {
+			for run := range r.state.Bad.Runs(blocks) {
+				uncertain.Add(run)
+			}
+		}
+	}
+	addBad() // A repair may end that meanwhile.
 	_ = r.Image.SyncUnconfirmed(t) // A power loss must not fill a hole again. A failure here already has.
 	dataMap, err := r.Image.MapAllocated(t, blocks)
 	if err != nil {
@@ -25,7 +35,9 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, err
 		}
 	}
 	dataMap.AddChecksums(t, blocks.First, r.state.Table)
-	dataMap.AddBlocks(blocks.First, r.open.blocks.Clone())
+	addBad()
+	uncertain.AddSet(&r.open.blocks)
+	dataMap.AddBlocks(blocks.First, &uncertain)
 	return dataMap, nil
 }
 
