@@ -5,6 +5,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/coreos/go-systemd/v22/journal"
 	"github.com/spf13/cobra"
@@ -29,18 +31,36 @@ func (w teeWriter) Write(record []byte) (int, error) {
 	return len(record), errors.Join(firstErr, secondErr)
 }
 
-// addAudit gives audit records to a command that changes something without the daemon, which may be down.
+// runWithAudit gives audit records to a command that changes something without a node's daemon.
 // They go to standard error and to the journal.
+func runWithAudit(cmd *cobra.Command, method string, arguments []string, run func() error, attributes ...any) error {
+	logger := slog.New(logging.NewHandler(teeWriter{cmd.ErrOrStderr(), journalWriter{}}, logging.Text, logging.LevelAudit))
+	finish := rpc.BeginAudit(cmd.Context(), logger.With(attributes...).With("uid", os.Getuid(), "pid", os.Getpid()), method, replaceNil(arguments))
+	err := run()
+	finish(err)
+	return err
+}
+
+// addAudit is runWithAudit for a command on a node's files.
 func addAudit(method string, run func(*cobra.Command, localNode, []string) error) func(*cobra.Command, localNode, []string) error {
 	return func(cmd *cobra.Command, node localNode, arguments []string) error {
 		if isRemote(cmd) {
 			return errNeedsHost
 		}
-		logger := slog.New(logging.NewHandler(teeWriter{cmd.ErrOrStderr(), journalWriter{}}, logging.Text, logging.LevelAudit))
-		logger = logger.With("pair", node.config.Pair, "node", node.config.Node, "uid", os.Getuid(), "pid", os.Getpid())
-		finish := rpc.BeginAudit(cmd.Context(), logger, method, replaceNil(arguments))
-		err := run(cmd, node, arguments)
-		finish(err)
-		return err
+		return runWithAudit(cmd, method, arguments, func() error { return run(cmd, node, arguments) }, "pair", node.config.Pair, "node", node.config.Node)
+	}
+}
+
+// addAuditToGroup is runWithAudit for each command below group, except those in exemptNames. The method is the command's path.
+func addAuditToGroup(group *cobra.Command, exemptNames ...string) {
+	for _, command := range group.Commands() {
+		if run := command.RunE; command.HasSubCommands() {
+			addAuditToGroup(command)
+		} else if !slices.Contains(exemptNames, command.Name()) {
+			command.RunE = func(cmd *cobra.Command, arguments []string) error {
+				method := strings.Join(strings.Fields(cmd.CommandPath())[1:], "-")
+				return runWithAudit(cmd, method, arguments, func() error { return run(cmd, arguments) })
+			}
+		}
 	}
 }

@@ -246,6 +246,12 @@ func TestUnreachableWitnessIsOneSentence(t *testing.T) {
 	for _, arguments := range [][]string{{"status"}, {"register", "p"}, {"remove", "p", "--force"}, {"replace-member", addresses[0]}} {
 		output, exitCode := runCommandLine(t, "", slices.Concat([]string{"fleet", "--config", fleet.OperatorConfigPath()}, arguments)...)
 		require.Equal(t, exitError, exitCode)
+		if arguments[0] != "status" { // The others can change something, so they have audit records.
+			lines := strings.SplitN(output, "\n", 3)
+			require.Regexp(t, `AUDIT msg="command started" .*command=fleet-`+arguments[0], lines[0])
+			require.Regexp(t, `AUDIT msg="command failed" .*command=fleet-`+arguments[0], lines[1])
+			output = lines[2]
+		}
 		require.Equal(t, "twindisk: cannot read from the witness at "+strings.Join(addresses, ", ")+" (connection refused)\n", output)
 	}
 }

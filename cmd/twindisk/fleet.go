@@ -109,6 +109,7 @@ func newFleetCommand() *cobra.Command {
 		Short: "Let a witness member that lost its disk join again",
 		Args:  cobra.ExactArgs(1),
 	})
+	addAuditToGroup(command, "status", "volumes")
 	return command
 }
 

@@ -23,6 +23,7 @@ func newInitCommand() *cobra.Command {
 	command.PersistentFlags().StringVar((*string)(directory), "dir", "twindisk-fleet", "fleet directory, which holds the CA")
 	command.AddCommand(newInitWitnessCommand(directory), newInitPairCommand(directory), newInitClientCommand(directory), newInitRenewCommand(directory),
 		newInitRekeyCommand(directory), newInitReplaceCACommand(directory))
+	addAuditToGroup(command, "witness", "pair") // Those two replace nothing, and grant no access to what exists.
 	return command
 }
 

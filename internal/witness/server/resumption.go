@@ -23,10 +23,10 @@ const (
 	regionName         = "incarnation"
 )
 
-// The layout of the region. The time of the latest store is in Unix nanoseconds, and the ID is padded with zeros.
+// The layout of the region. The times of the latest store and of the latest start are in Unix nanoseconds, and the ID is padded with zeros.
 const (
-	revisionOffset, storedAtOffset, idOffset = 0, 8, 16
-	idSize                                   = 64
+	revisionOffset, storedAtOffset, idOffset, mappedAtOffset = 0, 8, 16, idOffset + idSize
+	idSize, regionSize                                       = 56, mappedAtOffset + 8
 )
 
 // resumptionRegion is what the next process of this boot knows of the incarnation. Any goroutine may use it.
@@ -44,14 +44,17 @@ func mapResumptionRegion(runDirectory string) (region *resumptionRegion, unmap f
 	directory := store.RunDirectory{Path: filepath.Join(runDirectory, "volatile"), BootID: string(bootID)}
 	var status unix.Stat_t
 	statErr := unix.Stat(filepath.Join(directory.Path, regionName), &status)
-	memory, err := directory.Map(regionName, idOffset+idSize)
+	memory, err := directory.Map(regionName, regionSize)
 	if err != nil {
 		return nil, nil, err
 	}
-	storedAt := time.Unix(0, int64(binary.NativeEndian.Uint64(memory[storedAtOffset:])))
-	if statErr != nil || time.Unix(status.Ctim.Unix()).Sub(storedAt) > maxChangeTimeDelay || time.Since(storedAt).Abs() > maxResumptionDelay {
+	storedAt, mappedAt := int64(binary.NativeEndian.Uint64(memory[storedAtOffset:])), int64(binary.NativeEndian.Uint64(memory[mappedAtOffset:]))
+	isOverwritten := statErr != nil || time.Duration(status.Ctim.Nano()-max(storedAt, mappedAt)) > maxChangeTimeDelay
+	if isOverwritten || time.Since(time.Unix(0, storedAt)).Abs() > maxResumptionDelay {
 		clear(memory)
 	}
+	// Map has set the change time, even if this start fails.
+	binary.NativeEndian.PutUint64(memory[mappedAtOffset:], uint64(time.Now().UnixNano()))
 	region = &resumptionRegion{memory: memory}
 	return region, func() {
 		region.mutex.Lock()
@@ -80,7 +83,7 @@ func (r *resumptionRegion) update(change func(revision int64) int64) {
 func (r *resumptionRegion) claimID(id string, revision int64) (isIntact bool) {
 	r.update(func(stored int64) int64 {
 		isIntact = id != "" && [idSize]byte(r.memory[idOffset:]) == padID(id) && revision >= stored
-		clear(r.memory[idOffset:])
+		clear(r.memory[idOffset:mappedAtOffset])
 		return revision
 	})
 	return isIntact

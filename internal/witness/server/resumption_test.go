@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/control/membership"
+	"twindisk/internal/witness/server"
 )
 
 // removeVolatileState does to the run directory of a stopped member what a reboot does.
@@ -30,6 +32,14 @@ func TestOnlyMemberKeepsIncarnationUnlessItMayHaveLostState(t *testing.T) {
 	require.Equal(t, first, restartMember(func() { require.NoError(t, os.CopyFS(backup, os.DirFS(database))) }).Incarnation)
 	w.swap(w.dial(settings, "pair1"), membership.Record{}, firstRecord)
 	require.Equal(t, first, restartMember(func() {}).Incarnation)
+
+	require.Equal(t, first, restartMember(func() {
+		listener, err := net.Listen("tcp", w.members[0].GetOwnMember().ClientAddress)
+		require.NoError(t, err)
+		defer listener.Close()
+		time.Sleep(time.Second)
+		require.ErrorContains(t, server.Run(t.Context(), w.members[0]), "address already in use")
+	}).Incarnation, "a failed start loses nothing")
 
 	restored := restartMember(func() {
 		require.NoError(t, os.RemoveAll(database))
