@@ -20,7 +20,7 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range, isTarget bool) (d
 			}
 		}
 	}
-	addBad() // A repair may end that meanwhile.
+	addBad()                       // A repair may end that meanwhile.
 	_ = r.Image.SyncUnconfirmed(t) // A power loss must not fill a hole again. A failure here already has.
 	dataMap, err := r.Image.MapAllocated(t, blocks)
 	if err != nil {
