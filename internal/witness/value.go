@@ -62,10 +62,28 @@ func decodeVersion[T any](version int, key string, encoded []byte) (T, error) {
 	default:
 		err = json.Unmarshal(stored.Value, &value)
 	}
+	if err == nil {
+		err = checkSpelling(encoded, stored, value)
+	}
 	if err != nil {
 		return zero, fmt.Errorf("decode %q: %w", key, err)
 	}
 	return value, nil
+}
+
+// checkSpelling refuses damage that leaves the meaning of encoded unchanged, as JSON ignores the case of a field's name.
+// Each member compares its own bytes in a swap, which would then take effect only on the damaged one.
+func checkSpelling(encoded []byte, stored envelope, value any) (err error) {
+	if stored.Checksum == "" {
+		if stored.Value, err = json.Marshal(value); err != nil {
+			return err
+		}
+	}
+	expected, err := json.Marshal(stored)
+	if err == nil && !bytes.Equal(encoded, expected) && (stored.Checksum != "" || bytes.EqualFold(encoded, expected)) {
+		err = errors.New("the name of a field is damaged")
+	}
+	return err
 }
 
 // unmarshalStrictly refuses an unknown field, and anything after the value.

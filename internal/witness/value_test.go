@@ -11,7 +11,7 @@ import (
 
 var degradedRecord = membership.Record{PairID: "id", Term: 17, Degraded: true, Disks: [2]string{"x", "y"}, Incarnation: "<i>"}
 
-// requireDetectedFlips requires that no single flipped bit of encoded gives another value than expected.
+// requireDetectedFlips requires that encoded decodes to expected, and fails after any single bit has flipped.
 func requireDetectedFlips[T any](t *testing.T, encoded []byte, expected T, decode func(string, []byte) (T, error)) {
 	decoded, err := decode("key", encoded)
 	require.NoError(t, err)
@@ -19,13 +19,12 @@ func requireDetectedFlips[T any](t *testing.T, encoded []byte, expected T, decod
 	for bit := range 8 * len(encoded) {
 		damaged := bytes.Clone(encoded)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		if decoded, err := decode("key", damaged); err == nil {
-			require.Equal(t, expected, decoded, "%s", damaged)
-		}
+		_, err := decode("key", damaged)
+		require.Error(t, err, "%s", damaged)
 	}
 }
 
-func TestNoFlippedBitChangesAValue(t *testing.T) {
+func TestEveryFlippedBitIsDetected(t *testing.T) {
 	encoded, err := encodeVersion(recordVersion, degradedRecord)
 	require.NoError(t, err)
 	requireDetectedFlips(t, []byte(encoded), degradedRecord, decodeRecord)
@@ -47,6 +46,8 @@ func TestValuesWithoutChecksum(t *testing.T) {
 	require.Equal(t, membership.Record{Term: 17, Degraded: true}, record)
 	_, err = decodeRecord("key", []byte(`{"version":3,"value":{"term":17,"degsaded":true}}`))
 	require.ErrorContains(t, err, "unknown field")
+	_, err = decodeValue[membership.Checkpoint]("key", []byte(`{"version":1,"value":{"Disk":"x","number":7}}`))
+	require.ErrorContains(t, err, "the name of a field is damaged")
 
 	position, err := decodePosition("key", []byte("1 0000000000000003 0000000000001000 0000000000000009 disk"))
 	require.NoError(t, err)
