@@ -15,5 +15,6 @@ The first version of this fix was incomplete: see [L1030](L1030-harmless-flip-sp
 
 **What remains:** a damaged key is noticed only while its member runs. At its next start etcd files that revision under the damaged key, so the record is missing, or for two minutes after a change is its previous revision.
 The second case could admit an excluded node if that member answers. It was found by reading, and not reproduced.
+So was damage that exists only while a member evaluates one swap, after which the members differ with valid checksums. Both need a swap's result to be confirmed by a second member.
 
 **Tests:** `TestEveryFlippedBitIsDetected` tries every bit, and `TestDamagedMemberIsNamedAndSkipped` damages a running member. Both fail without the fix.

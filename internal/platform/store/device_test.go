@@ -208,6 +208,7 @@ func TestDeviceWithSectorsAboveBlockSizeIsRefused(t *testing.T) {
 
 func TestOverwritesSucceedOnFullBtrfs(t *testing.T) {
 	f, directory := newFixture(t), mountNewFileSystem(t, "btrfs", 320<<20)
+	runCommand(t, "chattr", "+c", directory) // New files inherit it.
 	image := f.openFile(filepath.Join(directory, "log"), imageSize)
 	f.requireSuccess(image, &Op{Kind: WriteZeros, Length: imageSize})
 	f.requireSuccess(image, &Op{Kind: Sync})

@@ -262,7 +262,8 @@ func disableCopyOnWrite(fd int) error {
 	if err := unix.Fstatfs(fd, &fileSystem); err != nil || fileSystem.Type != unix.BTRFS_SUPER_MAGIC {
 		return err
 	}
-	return unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, noCopyOnWriteFlag)
+	// btrfs refuses that flag while the file has a compression flag of its directory.
+	return errors.Join(unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, 0), unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, noCopyOnWriteFlag))
 }
 
 // directoryMutex keeps a caller from relying on a directory that another has created but not yet synced.
