@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/base/task"
@@ -20,6 +21,7 @@ import (
 	"twindisk/internal/serve/attachment"
 	"twindisk/internal/serve/congestion"
 	"twindisk/internal/serve/fdstore"
+	"twindisk/internal/serve/forward"
 	"twindisk/internal/serve/nbd"
 	"twindisk/internal/serve/snapshot"
 	"twindisk/internal/serve/token"
@@ -57,6 +59,8 @@ type frontend struct {
 	exports     export.Set
 	servers     map[string]*volumeServer
 	isSuspended bool
+	// laneFailureTime is that of the first of the consecutive statuses with an in-sync pair and a failed lane, or zero.
+	laneFailureTime time.Time
 }
 
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
@@ -81,10 +85,10 @@ func openFrontend(settings *config.Node, polling *pollingSelector, volatile stor
 }
 
 // start returns the pair of options, which has yet to be started. The peer may announce its volumes from now on.
-func (f *frontend) start(options pair.Options) (*pair.Pair, error) {
+func (f *frontend) start(options pair.Options, instances *forward.Instances) (*pair.Pair, error) {
 	f.applyMutex.Lock()
 	defer f.applyMutex.Unlock()
-	created, err := f.newPair(options)
+	created, err := f.newPair(options, instances)
 	if err == nil {
 		err = f.listenForVMState()
 	}
@@ -141,6 +145,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	defer f.mutex.Unlock()
 	status.ListenAddress, status.PeerAddress = f.config.ListenAddress, f.config.PeerAddress
 	f.fillSnapshotStatus(status)
+	f.addLaneProblemLocked(status)
 	f.vms.fillStatus(status)
 	for index := range status.Volumes {
 		volume := &status.Volumes[index]
@@ -162,6 +167,19 @@ func (f *frontend) fillStatus(status *admin.Status) {
 			status.Volumes[index].Attached = server != nil && server.count > 0 || isInUse(f.tokens.checkUnused(volume.ID, volume.Name, server))
 		}
 	})
+}
+
+// addLaneProblemLocked relies on publishStatus for regular calls. In any other state, a lane may rightly be down.
+func (f *frontend) addLaneProblemLocked(status *admin.Status) {
+	switch err := f.tokens.endpoint.CheckLanes(); {
+	case err == nil || status.State != admin.InSync:
+		f.laneFailureTime = time.Time{}
+	case f.laneFailureTime.IsZero():
+		f.laneFailureTime = time.Now()
+	case time.Since(f.laneFailureTime) > f.config.TakeoverTimeout:
+		status.Problems = append(status.Problems, fmt.Sprintf("the secondary cannot forward its clients' requests: "+
+			"check its peer_address and the firewalls (%v)", err))
+	}
 }
 
 func isInUse(err error) bool { return err != nil && !errors.Is(err, token.ErrPeerUsageUnknown) }

@@ -62,6 +62,7 @@ type node struct {
 	network  *transport.TCPNetwork
 	service  *service
 	revoked  *pki.RevocationList
+	runState *runState
 	// storeErr is why the data directory cannot be used.
 	storeErr error
 	// closers run in reverse order. They release what could hinder the next process; its exit releases the rest.
@@ -118,6 +119,13 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 	if n.storeErr != nil && (ctx.Err() != nil || !n.hasRecordedVMs()) {
 		return n.storeErr
 	}
+	var err error
+	if n.runState, err = n.openRunState(); err != nil {
+		return err
+	}
+	if err := n.pauseCrashLoop(ctx); err != nil {
+		return err
+	}
 	// Its threads copy the descriptors of the locks, which therefore outlast a killed process's disk operations.
 	sentinels, err := transport.StartSentinelHolder()
 	if err != nil {
@@ -142,7 +150,7 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
 	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates, network: n.network, startedAt: startedAt, stop: stop}
 	n.frontend.vms.service = n.service
-	if n.service.pair, err = n.frontend.start(options); err != nil {
+	if n.service.pair, err = n.frontend.start(options, &n.runState.instances); err != nil {
 		return err
 	}
 	n.service.pair.SetLogMover(func(t *task.Task) error { return moveLogFiles(t, n.config, n.logger) })
@@ -150,6 +158,7 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 	if err := n.startPair(ctx, slowStart); err != nil {
 		return err
 	}
+	n.runState.unfinishedStartCount, n.runState.storelessStartCount = 0, 0
 	n.frontend.vms.hooks.NotifyDivergences()
 	go space.run(ctx, n.config, n.service.getPairStatus)
 	go n.frontend.recorder.SampleLoad(ctx, witness.StatusInterval)

@@ -15,8 +15,9 @@ import (
 	"twindisk/internal/base/cpu"
 )
 
-// ErrRestart is the result of a Run that has stopped cleanly because of admin.Service.Restart. StartAgain must follow.
-var ErrRestart = errors.New("an operator has requested a restart")
+// ErrRestart is the result of a Run that has stopped cleanly because of admin.Service.Restart, or to try its disk again.
+// StartAgain must follow.
+var ErrRestart = errors.New("the node must restart")
 
 // restart stops the node only if the installed program accepts this process's configuration.
 func (s *service) restart(ctx context.Context, startedAt time.Time) error {

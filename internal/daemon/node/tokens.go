@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"twindisk/internal/base/bufferpool"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/export"
@@ -36,11 +35,15 @@ type routedVolume struct {
 }
 
 // newPair returns the pair of options, which shares its network and its control loop with the tokens.
-func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
+func (f *frontend) newPair(options pair.Options, instances *forward.Instances) (*pair.Pair, error) {
 	k := &f.tokens
-	pool, err := bufferpool.New(int64(f.config.BufferPoolSize)) // It takes memory only as it is used.
-	if err != nil {
-		return nil, err
+	var pools [2]forward.Pools
+	for index := range pools {
+		copied := options
+		if err := copied.CreatePools(int64(f.config.BufferPoolSize)); err != nil { // They take memory only as they are used.
+			return nil, err
+		}
+		pools[index] = forward.Pools{Pool: copied.Pool, ReadPool: copied.ReadPool}
 	}
 	scheduler := task.NewScheduler(options.Executor)
 	k.volumes, k.host = map[uint64]routedVolume{}, f.vms.newHolderHost()
@@ -50,10 +53,12 @@ func (f *frontend) newPair(options pair.Options) (*pair.Pair, error) {
 			IsServing: func() bool { return k.pair.IsServing() }, RunCommand: f.vms.handlePeerCommand,
 			DoClientsFollowRole: f.vms.doVMsFollowRole,
 		},
-		NewExecutor: options.NewExecutor, Network: options.Network, Pool: pool, PeerTimeout: options.PeerTimeout,
+		NewExecutor: options.NewExecutor, Network: options.Network, Instances: instances,
+		RouterPools: pools[0], ServerPools: pools[1], PeerTimeout: options.PeerTimeout,
 		IOHoldTimeout: options.IOHoldTimeout, AreGuestsSuspended: f.vms.hooks.AreGuestsSuspended,
 		OnAnnouncement: f.handleAnnouncement, OnLoadChange: f.polling.countBusyLane,
 	})
+	var err error
 	k.registry, err = holder.Open(holder.Options{
 		Scheduler: scheduler, Primary: k.endpoint, Host: k.host, Volatile: options.Volatile, Random: rand.Reader,
 		PeerTimeout: options.PeerTimeout, IOHoldTimeout: options.IOHoldTimeout,

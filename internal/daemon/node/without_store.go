@@ -2,11 +2,17 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/google/renameio/v2"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/base/version"
 	"twindisk/internal/control/admin"
@@ -17,6 +23,9 @@ import (
 
 // This file keeps the node's VMs running through a daemon that cannot open its data directory.
 
+// storeProbeInterval separates the test writes to the data directory.
+const storeProbeInterval = 5 * time.Second
+
 // hasRecordedVMs reports that an earlier daemon of this boot has left clients that have a volume for themselves.
 func (n *node) hasRecordedVMs() bool {
 	runDirectory, err := n.openRunDirectory()
@@ -24,6 +33,7 @@ func (n *node) hasRecordedVMs() bool {
 }
 
 // forwardWithoutStore returns cause once no VM needs the node, or no primary has answered for io_hold_timeout.
+// It restarts the node if the data directory seems to have recovered.
 func (n *node) forwardWithoutStore(ctx context.Context, cause error) error {
 	f, startedAt := n.frontend, n.service.pair.Now()
 	isNeeded := func() (result bool) {
@@ -48,10 +58,29 @@ func (n *node) forwardWithoutStore(ctx context.Context, cause error) error {
 		return err
 	}
 	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady)
+	n.runState.unfinishedStartCount = 0
+	n.runState.storelessStartCount++
+	// A short fault may have ended already. Otherwise only a probe that has failed tells anything of a later start.
+	go n.restartOnceWritable(ctx, n.runState.storelessStartCount == 1 && errors.As(cause, new(syscall.Errno)))
 	for ; ctx.Err() == nil; awaitTick(ctx, time.Second) {
 		if !isNeeded() {
 			return cause
 		}
 	}
 	return errStartAbandoned
+}
+
+// restartOnceWritable waits for a test write that succeeds after a failure, or at once if hasFailed.
+func (n *node) restartOnceWritable(ctx context.Context, hasFailed bool) {
+	directory := n.config.MetadataDirectory()
+	path := filepath.Join(directory, "probe")
+	for awaitTick(ctx, storeProbeInterval) {
+		err := renameio.WriteFile(path, make([]byte, block.Size), 0o600, renameio.WithTempDir(directory))
+		if errors.Join(err, os.Remove(path)) != nil {
+			hasFailed = true
+		} else if hasFailed {
+			n.logger.Warn("restarting, because the data directory accepts writes again")
+			n.service.stop(ErrRestart)
+		}
+	}
 }

@@ -29,13 +29,15 @@ type client struct {
 	inbox    *mailbox
 	header   transport.ConnectionHeader
 	// onContact follows each frameReady.
-	onContact func()
+	onContact func(instance uint64)
 
 	isEnabled, isDialing bool
 	redialDelay          time.Duration
 	connection           *connection
 	// isReady means that connection has brought a frameReady.
 	isReady bool
+	// failure is why the latest dial has failed, or the latest connection has ended.
+	failure error
 	// heldSince starts the IOHoldTimeout: then the client was last ready, or the guests were last suspended.
 	heldSince time.Duration
 
@@ -82,6 +84,7 @@ func (c *client) handleDialed(dialed transport.Connection, err error) {
 	c.isDialing = false
 	switch {
 	case err != nil:
+		c.failure = err
 		c.scheduleRedial()
 	case !c.isEnabled:
 		dialed.Close()
@@ -134,7 +137,7 @@ func (c *client) closeConnection(reason error) {
 		c.options.logClosure(reason)
 		c.heldSince = c.executor.Now()
 	}
-	c.connection, c.isReady = nil, false
+	c.connection, c.isReady, c.failure = nil, false, reason
 	var unanswered fifo.Queue[*operation]
 	if !c.isEnabled || !faultpoint.IsActive("no-resend-on-reconnect") {
 		for _, id := range slices.Sorted(maps.Keys(c.sent)) {
@@ -224,7 +227,7 @@ func (c *client) handleFrame(h *header, payload []byte) error {
 	switch h.frameType {
 	case frameReady:
 		c.isReady, c.redialDelay = true, 0
-		c.onContact()
+		c.onContact(h.id)
 		if len(payload) > 0 {
 			c.options.OnAnnouncement(payload)
 		}

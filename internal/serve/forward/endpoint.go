@@ -2,6 +2,7 @@
 //
 //	endpoint.go    one node's assembly, and its role
 //	lane.go        both ends of one lane on this node
+//	instance.go    whose lanes it accepts
 //	router.go      a volume's block.Device, which outlives role changes
 //	client.go      sends requests and calls to the primary, and again on each new connection
 //	server.go      receives them there
@@ -38,9 +39,11 @@ type Options struct {
 	// NewExecutor starts the loop of a lane.
 	NewExecutor func() eventloop.Executor
 	Network     transport.Network
-	// Pool holds the requests that this node forwards, or as the primary those that it receives. It must not be
-	// the pool of the volumes, which a secondary needs in order to replicate its own forwarded writes.
-	Pool *bufferpool.Pool
+	Instances   *Instances
+	// RouterPools hold the requests that this node forwards, and ServerPools those that it receives as the primary.
+	// The hung disk of a former primary keeps the latter, and a secondary needs the pools of the volumes in order to
+	// replicate its own forwarded writes. So none may be shared.
+	RouterPools, ServerPools Pools
 	// PeerTimeout bounds the primary's silence on a connection.
 	PeerTimeout time.Duration
 	// IOHoldTimeout is how long requests wait without a connection before they fail, unless AreGuestsSuspended.
@@ -51,6 +54,31 @@ type Options struct {
 	OnAnnouncement func(announcement []byte)
 	// OnLoadChange, unless it is nil, runs on a lane's loop when that lane becomes busy, and when it no longer is.
 	OnLoadChange func(isBusy bool)
+}
+
+// Pools has the buffers of one end of the lanes.
+type Pools struct {
+	Pool *bufferpool.Pool
+	// ReadPool, unless it is nil, keeps reads from waiting for the buffers of held writes.
+	ReadPool *bufferpool.Pool
+}
+
+// accounts has one account of each of Pools.
+type accounts struct{ write, read *bufferpool.Account }
+
+func (p Pools) newAccounts(newAccount func(*bufferpool.Pool, eventloop.Executor) *bufferpool.Account, executor eventloop.Executor) accounts {
+	write := newAccount(p.Pool, executor)
+	if p.ReadPool == nil {
+		return accounts{write, write}
+	}
+	return accounts{write, newAccount(p.ReadPool, executor)}
+}
+
+func (a accounts) get(op block.Op) *bufferpool.Account {
+	if op == block.OpRead || op == block.OpExtents {
+		return a.read
+	}
+	return a.write
 }
 
 func (o *Options) getTickInterval() time.Duration { return o.PeerTimeout / 5 }
@@ -70,7 +98,7 @@ type Export struct {
 	Store  block.AttachmentStore
 }
 
-// Endpoint is one node's part in forwarding. Only the control loop may use it, except for WrapNetwork.
+// Endpoint is one node's part in forwarding. Only the control loop may use it, except for WrapNetwork and CheckLanes.
 type Endpoint struct {
 	options    Options
 	arbiter    *token.Arbiter
@@ -78,6 +106,9 @@ type Endpoint struct {
 	routers    map[uint64]*Router
 	operations eventloop.ObjectPool[operation]
 	isPrimary  bool
+	// reservedUntil is the time from which another instance of the peer is accepted. refusedInstance is the latest that was not.
+	reservedUntil   time.Duration
+	refusedInstance uint64
 }
 
 // NewEndpoint returns the endpoint of a node that is not the primary. It starts to dial the peer.
@@ -109,6 +140,16 @@ func (e *Endpoint) RemoveVolume(id uint64) {
 
 // RecordPeerContact must follow each message on the control connection, and each progress notice.
 func (e *Endpoint) RecordPeerContact() { e.arbiter.RecordPeerContact() }
+
+// CheckLanes returns why a lane had no usable connection at its latest tick, or nil. Any goroutine may call it.
+func (e *Endpoint) CheckLanes() error {
+	for _, l := range e.lanes {
+		if err := l.failure.Load(); err != nil {
+			return *err
+		}
+	}
+	return nil
+}
 
 // IsPrimary reports that SetExports has followed the latest Demote.
 func (e *Endpoint) IsPrimary() bool { return e.isPrimary }
@@ -216,6 +257,9 @@ func (e *Endpoint) answerCall(t *task.Task, encoded []byte, isAbandoned func() b
 	var call token.Call
 	if err := json.Unmarshal(encoded, &call); err != nil {
 		return nil, err
+	}
+	if call.Op != token.RunCommand && !isAbandoned() {
+		e.recordPeerReport(call.Report)
 	}
 	reply, err := e.arbiter.Execute(t, e.options.Self.Peer(), call, isAbandoned)
 	if err != nil {

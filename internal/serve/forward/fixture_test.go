@@ -45,7 +45,6 @@ type testNode struct {
 	t       testing.TB
 	group   *eventloop.Group
 	control *eventloop.Loop
-	pool    *bufferpool.Pool
 	loops   [volumeCount]*eventloop.Loop
 	devices [volumeCount]*blocktest.MemoryDevice
 }
@@ -86,34 +85,51 @@ func newNetworks(t testing.TB) (networks [2]splitNetwork) {
 	return networks
 }
 
+func newPools(t testing.TB, sizeBytes int64) (pools Pools) {
+	for _, pool := range []**bufferpool.Pool{&pools.Pool, &pools.ReadPool} {
+		var err error
+		*pool, err = bufferpool.New(sizeBytes)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, (*pool).Close()) })
+	}
+	return pools
+}
+
+func (n *testNode) countUsedBytes() (total int64) {
+	for _, pools := range []Pools{n.options.RouterPools, n.options.ServerPools} {
+		for _, pool := range []*bufferpool.Pool{pools.Pool, pools.ReadPool} {
+			usedBytes, _ := pool.GetUsage()
+			total += usedBytes
+		}
+	}
+	return total
+}
+
 // newPair returns two nodes, of which neither is the primary.
 func newPair(t testing.TB) (a, b *testNode) {
 	var nodes [2]*testNode
 	for id, network := range newNetworks(t) {
 		n := &testNode{t: t}
+		pools := [2]Pools{newPools(t, 32<<20), newPools(t, 32<<20)}
 		var err error
-		n.pool, err = bufferpool.New(32 << 20)
-		require.NoError(t, err)
 		n.group, err = eventloop.NewGroup()
 		require.NoError(t, err)
-		t.Cleanup(func() {
-			n.group.Close()
-			require.NoError(t, n.pool.Close())
-		})
+		t.Cleanup(n.group.Close)
 		n.control, nodes[id] = n.group.NewLoop(), n
-		n.control.Call(func() { n.start(block.NodeID(id), network) })
+		n.control.Call(func() { n.start(block.NodeID(id), network, pools) })
 	}
 	return nodes[0], nodes[1]
 }
 
-func (n *testNode) start(id block.NodeID, network transport.Network) {
+func (n *testNode) start(id block.NodeID, network transport.Network, pools [2]Pools) {
 	n.Endpoint = NewEndpoint(Options{
 		Options: token.Options{
 			Self: id, Scheduler: task.NewScheduler(n.control), TakeoverTimeout: time.Hour,
 			IsServing: func() bool { return true }, Logger: slog.New(slog.DiscardHandler),
 		},
 		NewExecutor: func() eventloop.Executor { return n.group.NewLoop() },
-		Network:     network, Pool: n.pool, PeerTimeout: 500 * time.Millisecond,
+		Network:     network, Instances: &Instances{Self: uint64(id) + 1},
+		RouterPools: pools[0], ServerPools: pools[1], PeerTimeout: 500 * time.Millisecond,
 		AreGuestsSuspended: func() bool { return true },
 	})
 	n.WrapNetwork().Accept(func(_ transport.ConnectionHeader, connection transport.Connection) { connection.Close() })
@@ -195,7 +211,7 @@ func newRequest(op block.Op, offset, length int64) block.Request {
 	return block.Request{Op: op, Offset: offset, Length: length, Token: clientToken}
 }
 
-const virtualHoldTimeout = 15 * time.Second
+const virtualPeerTimeout, virtualTakeoverTimeout, virtualHoldTimeout = time.Second, 10 * time.Second, 15 * time.Second
 
 // virtualNode has one volume and one loop, in virtual time. Its peer is down.
 type virtualNode struct {
@@ -210,19 +226,16 @@ func newVirtualNode(t *testing.T) *virtualNode {
 	n := &virtualNode{World: world.New(1, world.DefaultConfig())}
 	process := n.Hosts[0].StartProcess()
 	n.scheduler = task.NewScheduler(process.NewExecutor())
-	pool, err := bufferpool.New(1 << 20)
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		n.scheduler.Abandon()
-		require.NoError(t, pool.Close())
-	})
+	routerPools, serverPools := newPools(t, 1<<20), newPools(t, 1<<20)
+	t.Cleanup(n.scheduler.Abandon)
 	n.Endpoint = NewEndpoint(Options{
 		Options: token.Options{
-			Scheduler: n.scheduler, TakeoverTimeout: time.Hour, IsServing: func() bool { return true },
+			Scheduler: n.scheduler, TakeoverTimeout: virtualTakeoverTimeout, IsServing: func() bool { return true },
 			Logger: slog.New(slog.DiscardHandler),
 		},
-		NewExecutor: func() eventloop.Executor { return n.scheduler.Executor }, Network: process.Network(), Pool: pool,
-		PeerTimeout: time.Second, IOHoldTimeout: virtualHoldTimeout,
+		NewExecutor: func() eventloop.Executor { return n.scheduler.Executor }, Network: process.Network(),
+		Instances: &Instances{Self: 1}, RouterPools: routerPools, ServerPools: serverPools,
+		PeerTimeout: virtualPeerTimeout, IOHoldTimeout: virtualHoldTimeout,
 		AreGuestsSuspended: func() bool { return n.isSuspended }, OnAnnouncement: func([]byte) {},
 	})
 	n.router, _ = n.AddVolume(0, n.scheduler)

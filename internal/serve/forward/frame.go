@@ -27,7 +27,7 @@ type frameType uint8
 
 const (
 	// frameReady says that the sender is the primary, and has closed the lane's earlier connections.
-	// It is repeated as a heartbeat. Its payload, if it has one, is an announcement.
+	// It is repeated as a heartbeat. Its ID is the sender's instance. Its payload, if it has one, is an announcement.
 	frameReady frameType = iota + 1
 	// frameRequest is a block.Request, with the data of a write.
 	frameRequest

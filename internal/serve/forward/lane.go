@@ -1,7 +1,9 @@
 package forward
 
 import (
+	"cmp"
 	"math"
+	"sync/atomic"
 
 	"twindisk/internal/base/eventloop"
 	"twindisk/internal/platform/transport"
@@ -10,8 +12,8 @@ import (
 const (
 	// laneCount is the number of cores that can encrypt at once. It is part of the protocol.
 	laneCount = 4
-	// linkID marks a lane's connection, whose ControlID is the lane's index. It lies between the IDs of the
-	// replication link and those of the sentinels.
+	// linkID marks a lane's connection, whose ControlID is Instances.Self * laneCount plus the lane's index.
+	// It lies between the IDs of the replication link and those of the sentinels.
 	linkID = math.MaxInt64
 	// A lane is busy from busyRate requests a second.
 	busyRate = 1000
@@ -25,13 +27,15 @@ type lane struct {
 	// requestCount is that of both ends at the latest tick, and isBusy the latest argument of Options.OnLoadChange.
 	requestCount uint64
 	isBusy       bool
+	// failure is nil if the enabled end was connected at the latest tick.
+	failure atomic.Pointer[error]
 }
 
 func (e *Endpoint) startLane(index uint64) *lane {
 	executor := e.options.NewExecutor()
 	l := &lane{Executor: executor, client: newClient(&e.options, executor), server: newServer(&e.options, executor)}
-	l.client.header = transport.ConnectionHeader{ControlID: index, LinkID: linkID}
-	l.client.onContact = func() { e.options.Scheduler.Post(e.arbiter.RecordPeerContact) }
+	l.client.header = transport.ConnectionHeader{ControlID: e.options.Instances.Self*laneCount + index, LinkID: linkID}
+	l.client.onContact = func(instance uint64) { e.options.Scheduler.Post(func() { e.recordPrimary(instance) }) }
 	l.server.executeCall = e.executePeerCall
 	l.Post(l.client.enable)
 	l.Post(l.tick)
@@ -47,7 +51,19 @@ func (l *lane) tick() {
 	l.client.tick()
 	l.server.announceReady()
 	l.reportLoad()
+	l.publishFailure()
 	l.After(l.client.options.getTickInterval(), l.tick)
+}
+
+func (l *lane) publishFailure() {
+	switch {
+	case l.client.isReady, l.server.isEnabled && l.server.connection != nil:
+		l.failure.Store(nil)
+	case l.server.isEnabled:
+		l.failure.Store(&errNotDialed)
+	default:
+		l.failure.Store(new(cmp.Or(l.client.failure, errPrimarySilent)))
+	}
 }
 
 func (l *lane) reportLoad() {
@@ -60,23 +76,21 @@ func (l *lane) reportLoad() {
 }
 
 // WrapNetwork returns Options.Network for its other user, whose Accept then also accepts the lanes' connections.
-func (e *Endpoint) WrapNetwork() transport.Network { return sharedNetwork{e.options.Network, e.lanes} }
+func (e *Endpoint) WrapNetwork() transport.Network { return sharedNetwork{e.options.Network, e} }
 
 type sharedNetwork struct {
 	transport.Network
-	lanes []*lane
+	endpoint *Endpoint
 }
 
 func (n sharedNetwork) Accept(receive func(transport.ConnectionHeader, transport.Connection)) {
+	scheduler := n.endpoint.options.Scheduler
+	scheduler.Post(n.endpoint.beginAccepting)
 	n.Network.Accept(func(header transport.ConnectionHeader, connection transport.Connection) {
-		switch {
-		case header.LinkID != linkID:
+		if header.LinkID == linkID {
+			scheduler.Post(func() { n.endpoint.acceptLane(header, connection) })
+		} else {
 			receive(header, connection)
-		case header.ControlID >= laneCount:
-			connection.Close()
-		default:
-			l := n.lanes[header.ControlID]
-			l.Post(func() { l.server.acceptConnection(connection) })
 		}
 	})
 }

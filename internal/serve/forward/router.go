@@ -48,7 +48,7 @@ type Router struct {
 
 	operations eventloop.Recycler[operation]
 	feeder     feeder
-	account    *bufferpool.Account
+	accounts   accounts
 	client     *client
 	// inbox leads back from client.
 	inbox *mailbox
@@ -58,7 +58,7 @@ func (e *Endpoint) newRouter(volumeID uint64, executor eventloop.Executor, gate 
 	r := &Router{executor: executor, gate: gate, volumeID: volumeID, isLocal: e.isPrimary}
 	r.client = e.getLane(volumeID).client
 	r.operations.Initialize(executor, &e.operations)
-	r.account = e.options.Pool.NewAccount(executor)
+	r.accounts = e.options.RouterPools.newAccounts((*bufferpool.Pool).NewAccount, executor)
 	r.feeder = feeder{executor: executor, gate: gate, onResult: r.handleResult}
 	r.feeder.isCancelled = func(*operation) bool { return r.isDraining }
 	r.inbox = newMailbox(executor.Post, func(operations []*operation) {
@@ -112,11 +112,11 @@ func (r *Router) admitRequest(request *block.Request) bool {
 		return isAdmitted
 	}
 	if request.Op == block.OpFlush {
-		r.account.ResetWindow()
+		r.accounts.write.ResetWindow()
 	}
 	op.claim.Size = op.getDataLength()
 	r.executor.AnnounceWork(op.claim.Size)
-	if !r.account.Acquire(&op.claim) {
+	if !r.accounts.get(op.Op).Acquire(&op.claim) {
 		return false
 	}
 	op.attachBuffer()
@@ -155,7 +155,7 @@ func (r *Router) freeOperation(op *operation) {
 	if op.device != nil {
 		op.releaseDevice()
 	} else {
-		r.account.Release(&op.claim)
+		r.accounts.get(op.Op).Release(&op.claim)
 		op.buffer = nil
 	}
 	r.operations.Put(op)

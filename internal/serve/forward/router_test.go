@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
 	"twindisk/internal/serve/token"
+	"twindisk/test/support/blocktest"
 )
 
 // test/simulation/attachments has the faults. These tests use real loops and TLS, and a device that checks its
@@ -126,8 +127,7 @@ func TestStalledVolumeHoldsBoundedMemoryAndDelaysNothingElse(t *testing.T) {
 	b.runTask(func(t *task.Task) { _, err = b.Call(t, token.Call{Op: token.Register}) })
 	require.NoError(t, err)
 	for _, n := range []*testNode{a, b} {
-		usedBytes, _ := n.pool.GetUsage()
-		require.Less(t, usedBytes, int64(volumeQuota*5/4))
+		require.Less(t, n.countUsedBytes(), int64(volumeQuota*5/4))
 	}
 
 	for range writeCount {
@@ -139,6 +139,36 @@ func TestStalledVolumeHoldsBoundedMemoryAndDelaysNothingElse(t *testing.T) {
 }
 
 // The first lane may connect, and so resume the guests, before the request's own.
+// fillPoolWithHeldWrites has b forward as many writes of 64 KiB as its pool can hold, and a hold them all.
+func fillPoolWithHeldWrites(t *testing.T, a, b *testNode) (length int64) {
+	const bufferCount, writesPerVolume = 64, blocktest.DefaultBufferLimit
+	length = 64 << 10
+	held := make(chan struct{}, bufferCount)
+	for index := range bufferCount {
+		volume := 1 + index/writesPerVolume
+		a.devices[volume].SetHook(func(*block.Request, func(error)) { held <- struct{}{} })
+		b.submit(volume, newRequest(block.OpWrite, int64(index)*length, length), 1)
+		receive(t, held)
+	}
+	return length
+}
+
+func TestHeldWritesDelayNoForwardedRead(t *testing.T) {
+	a, b := newPair(t)
+	a.promote()
+	length := fillPoolWithHeldWrites(t, a, b)
+	require.NoError(t, receive(t, b.submit(0, newRequest(block.OpRead, 0, length), 0)).err)
+}
+
+func TestFormerPrimaryForwardsWhileItsDiskHoldsThePeersWrites(t *testing.T) {
+	a, b := newPair(t)
+	a.promote()
+	length := fillPoolWithHeldWrites(t, a, b)
+	a.runTask(a.Demote)
+	b.promote()
+	require.NoError(t, receive(t, a.submit(0, newRequest(block.OpWrite, 0, length), 1)).err)
+}
+
 func TestHoldTimeoutCountsOnlyWhileTheGuestsRun(t *testing.T) {
 	n := newVirtualNode(t)
 	n.isSuspended = true
@@ -174,8 +204,7 @@ func TestReleaseCancelsAWaitingRequest(t *testing.T) {
 				router.Release(request)
 			}
 		})
-		usedBytes, _ := n.pool.GetUsage()
-		require.Zero(t, usedBytes)
+		require.Zero(t, n.countUsedBytes())
 	}
 	require.Zero(t, a.devices[0].GetStatistics().Waiting)
 }

@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	errReplaced = errors.New("the peer has opened a new connection")
-	errDemoted  = errors.New("this node's promotion has ended")
+	errReplaced  = errors.New("the peer has opened a new connection")
+	errNotDialed = errors.New("the peer has not connected to listen_address")
+	errDemoted   = errors.New("this node's promotion has ended")
 )
 
 // server is the primary's end of a lane. It runs on the lane's loop.
@@ -21,12 +22,12 @@ var (
 // It has one connection, which ends at the next one and with the promotion. The client sends nothing before a
 // frameReady, so a connection that is accepted late has no requests. Those of an ended connection never start.
 //
-// Each request gets a buffer of the Router's pool, so that no volume's device can stop the reading. The peer's
+// Each request gets a buffer of Options.ServerPools, so that no volume's device can stop the reading. The peer's
 // own pool and its quota for each volume bound what it sends.
 type server struct {
 	options  *Options
 	executor eventloop.Executor
-	account  *bufferpool.Account
+	accounts accounts
 	// volumes leads to each volume's feeder, and inbox back.
 	volumes map[uint64]*mailbox
 	inbox   *mailbox
@@ -47,7 +48,7 @@ type server struct {
 
 func newServer(options *Options, executor eventloop.Executor) *server {
 	s := &server{options: options, executor: executor, volumes: map[uint64]*mailbox{}}
-	s.account = options.Pool.NewUnlimitedAccount(s.executor)
+	s.accounts = options.ServerPools.newAccounts((*bufferpool.Pool).NewUnlimitedAccount, executor)
 	s.inbox = newBatchingMailbox(s.executor, func(operations []*operation) {
 		s.results.PushAll(operations)
 		s.sendResults()
@@ -85,7 +86,7 @@ func (s *server) acceptConnection(accepted transport.Connection) {
 
 func (s *server) announceReady() {
 	if s.isEnabled && s.connection != nil && !s.connection.stream.IsCongested() {
-		s.connection.sendFrame(header{frameType: frameReady}, s.unsentAnnouncement)
+		s.connection.sendFrame(header{frameType: frameReady, id: s.options.Instances.Self}, s.unsentAnnouncement)
 		s.unsentAnnouncement = nil
 	}
 }
@@ -124,7 +125,7 @@ func (s *server) getPayloadBuffer(h *header) (buffer []byte, isReady bool, err e
 		return make([]byte, h.payloadLength), true, nil
 	case s.incoming == nil:
 		s.incoming = s.newOperation(h)
-		s.account.Acquire(&s.incoming.claim)
+		s.accounts.get(h.op).Acquire(&s.incoming.claim)
 	}
 	op := s.incoming
 	if len(op.claim.Buffer) < op.claim.Size {
@@ -148,7 +149,7 @@ func (s *server) newOperation(h *header) (op *operation) {
 }
 
 func (s *server) freeOperation(op *operation) {
-	s.account.Release(&op.claim)
+	s.accounts.get(op.Op).Release(&op.claim)
 	op.connection = nil
 	s.free = append(s.free, op)
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/bufferpool"
@@ -236,16 +237,26 @@ func (s *simulation) startNode(id block.NodeID) {
 }
 
 func (n *node) startEndpoint() {
-	pool, err := bufferpool.New(n.sim.routerPoolSize)
+	var pools [2]forward.Pools
+	for index := range pools {
+		pool, err := bufferpool.New(n.sim.routerPoolSize)
+		requireNoError(err)
+		pools[index].Pool, n.pools = pool, append(n.pools, pool)
+	}
+	region, err := n.process.VolatileStore().Map("instances", int(unsafe.Sizeof(forward.Instances{})))
 	requireNoError(err)
-	n.pools = append(n.pools, pool)
+	instances := (*forward.Instances)(unsafe.Pointer(&region[0]))
+	if instances.Self == 0 {
+		instances.Self = 1 + uint64(n.sim.Now()) // Each boot of a node has another time.
+	}
 	n.endpoint = forward.NewEndpoint(forward.Options{
 		Options: token.Options{
 			Self: n.id, Scheduler: n.control, TakeoverTimeout: takeoverTimeout, Logger: n.sim.newLogger(n.id),
 			IsServing: func() bool { return n.pair.IsServing() },
 		},
 		NewExecutor: func() eventloop.Executor { return n.process.NewExecutor() },
-		Network:     observedNetwork{n.process.Network(), n}, Pool: pool,
+		Network:     observedNetwork{n.process.Network(), n},
+		Instances:   instances, RouterPools: pools[0], ServerPools: pools[1],
 		PeerTimeout: peerTimeout, IOHoldTimeout: ioHoldTimeout,
 		AreGuestsSuspended: pairHost{n}.AreGuestsSuspended,
 	})
