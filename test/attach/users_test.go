@@ -138,6 +138,29 @@ func TestUserReachesOnlyTheVolumesOfItsVM(t *testing.T) {
 	f.requirePattern(nodeA, 7)
 }
 
+// requireVMRefused requires that a VM of userID cannot even read the export.
+func (f userFixture) requireVMRefused(userID int, exportName, reason string) {
+	f.t.Helper()
+	drive := "if=none,driver=nbd,readonly=on,server.type=unix,server.path=" + f.settings.NBDSocketPath() + ",export=" + exportName
+	script := `echo quit | qemu-system-x86_64 -S -m 32M -nodefaults -display none -monitor stdio -drive "$0"`
+	output, err := f.tryTool("setpriv", formatUserArguments(userID, "sh", "-c", script, drive)...)
+	require.Error(f.t, err, exportName)
+	require.Contains(f.t, output, reason, exportName)
+}
+
+func TestUnlistedUserCannotReadTheVolumeOfAVMOnTheOtherNode(t *testing.T) {
+	f := startUserFixture(t)
+	f.MakePrimary(nodeB)
+	drive := "if=virtio,format=raw,file=" + f.formatURI(nodeB, "vm00")
+	f.startMonitor(append(f.listDiskArguments(false), "-drive", drive))
+	f.RunCommand(nodeB, 0, "switchover", "--role-only")
+	require.Equal(t, nodeA, f.AwaitInSync())
+	f.RunCommand(nodeA, 0, "volume", "snapshot", "create", "vm00", "backup")
+	f.requireVMRefused(firstUserID, "vm00", "is attached to another VM")
+	f.requireVMRefused(firstUserID, "vm00@backup", denial)
+	f.startVM(firstUserID, f.listNBDVMArguments("vm01"))
+}
+
 func TestEachFormOfAnExportNameIsCheckedAsItsVolume(t *testing.T) {
 	f := startUserFixture(t)
 	f.RunCommand(nodeA, 0, "volume", "snapshot", "create", "vm00", "first", "--track")
@@ -146,25 +169,17 @@ func TestEachFormOfAnExportNameIsCheckedAsItsVolume(t *testing.T) {
 	require.NoError(t, os.MkdirAll(f.settings.VMUserDirectory(), 0o755))
 	listPath := filepath.Join(f.settings.VMUserDirectory(), strconv.Itoa(firstUserID))
 	require.NoError(t, os.WriteFile(listPath, []byte("vm00\nunfinished\nunfinished:import\n"), 0o644))
-	requireVMRefused := func(userID int, exportName, reason string) {
-		t.Helper()
-		drive := "if=none,driver=nbd,readonly=on,server.type=unix,server.path=" + f.settings.NBDSocketPath() + ",export=" + exportName
-		script := `echo quit | qemu-system-x86_64 -S -m 32M -nodefaults -display none -monitor stdio -drive "$0"`
-		output, err := f.tryTool("setpriv", formatUserArguments(userID, "sh", "-c", script, drive)...)
-		require.Error(t, err, exportName)
-		require.Contains(t, output, reason, exportName)
-	}
 	for _, volumeName := range []string{"vm00", f.getQualifiedName(0), "vm00+0"} {
 		for _, suffix := range []string{"", ":import", ":import@second", "@second", "@second:since=first", ":import@second:since=first"} {
-			requireVMRefused(secondUserID, volumeName+suffix, denial)
-			requireVMRefused(secondUserID, volumeName+suffix+"~00", denial)
+			f.requireVMRefused(secondUserID, volumeName+suffix, denial)
+			f.requireVMRefused(secondUserID, volumeName+suffix+"~00", denial)
 		}
 	}
-	requireVMRefused(secondUserID, "missing", denial)
+	f.requireVMRefused(secondUserID, "missing", denial)
 	f.requireRead(firstUserID, "vm00@second:since=first")
 	f.requireReadDenied(firstUserID, "unfinished:import")
-	requireVMRefused(0, "vm00:import", "has no unfinished import")
-	requireVMRefused(0, "unfinished:import", "is unfinished")
+	f.requireVMRefused(0, "vm00:import", "has no unfinished import")
+	f.requireVMRefused(0, "unfinished:import", "is unfinished")
 }
 
 func TestVolumeSocketOffersOnlyItsVolume(t *testing.T) {

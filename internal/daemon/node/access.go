@@ -14,17 +14,17 @@ import (
 	"twindisk/internal/serve/access"
 )
 
-// checkAccess fails unless client may open target.
-func (f *frontend) checkAccess(client access.Client, target exportTarget) error {
+// checkAccess fails unless client may open target. needsToken means that it may not just read the volume.
+func (f *frontend) checkAccess(client access.Client, target exportTarget) (needsToken bool, err error) {
 	allowed, err := f.filterAllowedTargets(client, []exportTarget{target})
-	if err == nil && len(allowed) == 0 {
-		err = fmt.Errorf("user %d: %w", client.UserID, access.ErrDenied)
+	if len(allowed) == 0 {
+		return false, cmp.Or(err, fmt.Errorf("user %d: %w", client.UserID, access.ErrDenied))
 	}
-	return err
+	return allowed[0].needsToken, nil
 }
 
-// filterAllowedTargets removes from targets those that client may not open.
-func (f *frontend) filterAllowedTargets(client access.Client, targets []exportTarget) ([]exportTarget, error) {
+// filterAllowedTargets returns the targets that client may open, with their needsToken.
+func (f *frontend) filterAllowedTargets(client access.Client, targets []exportTarget) (allowed []exportTarget, err error) {
 	if access.IsTrusted(client.UserID) {
 		return targets, nil
 	}
@@ -32,9 +32,13 @@ func (f *frontend) filterAllowedTargets(client access.Client, targets []exportTa
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(targets, func(target exportTarget) bool {
-		return target.isImport || !policy.Allows(client, f.describeTarget(target))
-	}), nil
+	for _, target := range targets {
+		if described := f.describeTarget(target); !target.isImport && policy.Allows(client, described) {
+			target.needsToken = !policy.IsEntitled(client, described)
+			allowed = append(allowed, target)
+		}
+	}
+	return allowed, nil
 }
 
 func (f *frontend) describeTarget(target exportTarget) access.Target {
@@ -47,7 +51,7 @@ func (f *frontend) describeTarget(target exportTarget) access.Target {
 			described.Names = append(described.Names, server.name)
 		}
 	}
-	if target.isSnapshot {
+	if described.IsSnapshot = target.isSnapshot; target.isSnapshot {
 		snapshotName, _, _ := strings.Cut(target.snapshotName, admin.DeltaSeparator)
 		for _, name := range slices.Clone(described.Names) {
 			described.Names = append(described.Names, name+admin.SnapshotSeparator+snapshotName)

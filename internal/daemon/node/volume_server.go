@@ -116,7 +116,9 @@ func (s *volumeServer) createSockets(f *frontend, logger *slog.Logger) (err erro
 		Path: path, QualifiedPath: f.config.VhostSocketPath(qualifiedName), Loop: s.loop, Device: s.device,
 		Barrier: &s.barrier, Serial: s.volume.Serial, Name: qualifiedName, Store: f.connections, Logger: logger,
 		CheckUser: func(userID, pid int) error {
-			return f.checkAccess(access.Client{UserID: userID, PID: pid, IsVM: true}, exportTarget{server: s})
+			// Each vhost-user client needs the token.
+			_, err := f.checkAccess(access.Client{UserID: userID, PID: pid, IsVM: true}, exportTarget{server: s})
+			return err
 		},
 		AcquireGrant: s.acquireVhostGrant,
 		CheckReady: func(client attachment.Client) error {

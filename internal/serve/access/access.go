@@ -20,7 +20,8 @@ var ErrDenied = errors.New("a user other than root and the node's own may open o
 // Target is a volume or one of its snapshots.
 type Target struct {
 	// IsServed is false if the name matches no volume of the node. The other fields may then be incomplete.
-	IsServed bool
+	IsServed   bool
+	IsSnapshot bool
 	// Names has each name under which a VM's definition may refer to the target.
 	Names []string
 	// VMPIDs identifies the VM processes that have the volume.
@@ -62,18 +63,25 @@ func LoadPolicy(directory string) (Policy, error) {
 	return policy, nil
 }
 
-// Allows reports that client, whose user is not trusted, may open target. A VM keeps a volume that it has, but gives
-// no right to its user, which all of libvirt's domains may share.
+func (t Target) hasName(name string) bool { return slices.Contains(t.Names, name) }
+
+// IsEntitled reports that target is listed for the user of client, or that client has it. A VM keeps a volume that it
+// has, but gives no right to its user, which all of libvirt's domains may share.
+func (p Policy) IsEntitled(client Client, target Target) bool {
+	return client.PID != 0 && slices.Contains(target.VMPIDs, client.PID) || slices.ContainsFunc(p[client.UserID], target.hasName)
+}
+
+// Allows reports that client, whose user is not trusted, may open target. Unless IsEntitled, it must also get the
+// volume's token, because a VM of the other node may have that.
 func (p Policy) Allows(client Client, target Target) bool {
-	isTarget := func(name string) bool { return slices.Contains(target.Names, name) }
-	names, isListed := p[client.UserID]
-	if client.PID != 0 && slices.Contains(target.VMPIDs, client.PID) || slices.ContainsFunc(names, isTarget) {
+	if p.IsEntitled(client, target) {
 		return true
 	}
+	_, isListed := p[client.UserID]
 	for _, otherNames := range p {
-		if slices.ContainsFunc(otherNames, isTarget) {
+		if slices.ContainsFunc(otherNames, target.hasName) {
 			return false
 		}
 	}
-	return client.IsVM && !isListed && target.IsServed && len(target.VMPIDs) == 0
+	return client.IsVM && !isListed && target.IsServed && !target.IsSnapshot && len(target.VMPIDs) == 0
 }

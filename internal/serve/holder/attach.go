@@ -45,6 +45,8 @@ type Target struct {
 	Access   Access
 	// IsExclusive means that a tool needs the volume for itself, as any VM and any vhost-user client does.
 	IsExclusive bool
+	// NeedsToken refuses a client that would only read.
+	NeedsToken bool
 	// RestoreSaveID, unless it is zero, is a result of AllowRestore. It serves a restored VM that has no save ID.
 	RestoreSaveID token.SaveID
 	// URI, unless it is zero, is a result of CreateURI. It only admits a VM, which then gets a token of its own.
@@ -57,7 +59,7 @@ func (r *Registry) newGrant(c *client, target Target) *grant {
 		Grant: token.Grant{VolumeID: target.VolumeID, Token: r.drawID(), SaveID: target.RestoreSaveID}, Name: target.Name,
 		UsesNBD: target.Access.UsesNBD(), IsExclusive: target.IsExclusive || c.Kind == VM || !target.Access.UsesNBD(),
 		IsRestoreAllowed: isRestoreAllowed, AcceptsAnyIndex: isRestoreAllowed,
-		disconnectedAt: r.options.Scheduler.Now(),
+		NeedsToken: target.NeedsToken, disconnectedAt: r.options.Scheduler.Now(),
 	}
 }
 
@@ -75,6 +77,8 @@ func (r *Registry) Attach(t *task.Task, identity Identity, target Target) (*Sess
 		// A tool of the other node may replace a URI that was last reported as idle. Without a primary, none can.
 		_, _ = r.options.Primary.Call(t, token.Call{Op: token.Register, Report: r.buildReport()})
 		return session, nil
+	case identity.Kind == Unidentified && target.NeedsToken:
+		return nil, ErrUnknownURI
 	case identity.Kind == Unidentified && !faultpoint.IsActive("unidentified-client-writes"):
 		return r.newReader(target), nil
 	}
@@ -210,7 +214,7 @@ func (r *Registry) openGrant(t *task.Task, c *client, g *grant) error {
 	}
 	err := r.acquireToken(t, c, g)
 	isSharedTool := !g.IsExclusive && c.Kind != uri
-	if g.UsesNBD && c.Kind != uri && isRefusal(err) || isSharedTool && errors.Is(err, block.ErrUnavailable) {
+	if g.UsesNBD && !g.NeedsToken && c.Kind != uri && isRefusal(err) || isSharedTool && errors.Is(err, block.ErrUnavailable) {
 		g.setState(refused) // Reads may still work.
 		return nil
 	}

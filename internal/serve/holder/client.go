@@ -93,6 +93,8 @@ type grant struct {
 	UsesNBD bool   `json:"uses_nbd,omitzero"`
 	// IsExclusive means that no other client shares the token. That holds for each VM.
 	IsExclusive bool `json:"is_exclusive,omitzero"`
+	// NeedsToken means that the grant must never become refused.
+	NeedsToken bool `json:"needs_token,omitzero"`
 	// OpenCount counts the NBD connections that have not ended by request. A reconnection counts too, because it
 	// looks like a second connection beside one that has yet to reconnect.
 	OpenCount int `json:"open_count,omitzero"`

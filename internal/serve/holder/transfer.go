@@ -158,7 +158,7 @@ func parseSavedState(data []byte, grants []*grant) ([]token.Grant, error) {
 	var proofs []token.Grant
 	for _, g := range grants {
 		index := slices.IndexFunc(state.Volumes, func(volume savedVolume) bool { return volume.ID == g.VolumeID })
-		if index < 0 && g.UsesNBD && g.State == standby {
+		if index < 0 && g.UsesNBD && !g.NeedsToken && g.State == standby {
 			continue
 		}
 		if index < 0 {
