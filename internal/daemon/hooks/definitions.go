@@ -29,8 +29,10 @@ const (
 	defineEvent        = "define"
 	generatedDirectory = "generated"
 	// sourceDirectory has the definition from which each generated file stems, under the same name.
-	sourceDirectory  = "generated-from"
-	maxTemplateBytes = 256 << 10
+	sourceDirectory = "generated-from"
+	// undefinedDirectory has the generated file of each removed definition, until the hook has removed that VM's state.
+	undefinedDirectory = "undefined"
+	maxTemplateBytes   = 256 << 10
 )
 
 var placeholderPattern = regexp.MustCompile(`\{\{\w+\}\}`)
@@ -92,16 +94,32 @@ func removeStaleFiles(directory string, definitions []admin.VMDefinition) (err e
 	for _, entry := range entries {
 		var source admin.VMDefinition
 		sourcePath := filepath.Join(directory, sourceDirectory, entry.Name())
-		if content, _ := os.ReadFile(sourcePath); json.Unmarshal(content, &source) == nil && slices.ContainsFunc(definitions, source.Equal) {
+		content, _ := os.ReadFile(sourcePath)
+		hasSource := json.Unmarshal(content, &source) == nil
+		if hasSource && slices.ContainsFunc(definitions, source.Equal) {
 			continue
 		}
 		target, linkPath := filepath.Join(generatedDirectory, entry.Name()), filepath.Join(directory, entry.Name())
 		if isLinkTo(linkPath, target) {
 			err = errors.Join(err, os.Remove(linkPath))
 		}
-		err = errors.Join(err, os.Remove(filepath.Join(directory, target)), os.RemoveAll(sourcePath))
+		if hasSource {
+			err = errors.Join(err, moveFile(filepath.Join(directory, target), filepath.Join(directory, undefinedDirectory)))
+		} else { // Nothing shows that its VM was undefined.
+			err = errors.Join(err, os.Remove(filepath.Join(directory, target)))
+		}
+		if err == nil {
+			err = os.RemoveAll(sourcePath)
+		}
 	}
 	return err
+}
+
+func moveFile(path, directory string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	return os.Rename(path, filepath.Join(directory, filepath.Base(path)))
 }
 
 func isLinkTo(path, expectedTarget string) bool {

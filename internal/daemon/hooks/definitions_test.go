@@ -56,14 +56,17 @@ func TestServiceWritesOnlyRenderedTemplates(t *testing.T) {
 		requireFile("own.xml", testTemplate)
 	}
 
+	require.NoError(t, os.RemoveAll(directory+"/undefined"))
 	require.NoError(t, install(web))
 	require.NoError(t, os.Remove(directory+"/templates/small.xml"))
 	require.ErrorContains(t, install(web), "read the template of VM web")
 	requireFile("web.xml", "<name>web</name> root+1f 52:54 @RECONNECT@")
+	require.NoFileExists(t, directory+"/undefined/web.xml")
 
 	web.Volumes = []string{"root+2e"} // The name was reused while this node was away.
 	require.ErrorContains(t, install(web), "read the template of VM web")
 	require.NoFileExists(t, directory+"/web.xml")
+	requireFile("undefined/web.xml", "<name>web</name> root+1f 52:54 @RECONNECT@")
 }
 
 func FuzzRenderDefinition(f *testing.F) {

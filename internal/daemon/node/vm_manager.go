@@ -184,26 +184,29 @@ func (m *vmManager) recordCheck(own, peer *admin.Host) {
 }
 
 // listStrayVMs returns the VMs whose process on this node has no purpose, and loses no token that would end it:
-// a migration's destination without a source, a source whose destination runs, and a second instance that only reads.
-// It runs on the control loop.
+// a migration's destination without a source, a source whose migration has ended and whose destination runs, and a second
+// instance that only reads. It runs on the control loop.
 func (m *vmManager) listStrayVMs(vms []admin.VM, peer *admin.Host) (names []string) {
 	for _, vm := range vms {
-		peerState := peer.FindVM(vm.Name).State
-		var isStray bool
-		switch m.tokens.registry.GetStanding(vm.Name) {
-		case holder.AwaitsState:
-			isStray = vm.State == admin.VMMigrating && !peerState.HasProcess()
-		case holder.MustClaim:
-			isStray = vm.State.HasProcess() && peerState == admin.VMRunning
-		case holder.NoToken:
-			isStray = vm.State == admin.VMRunning && peerState == admin.VMRunning && m.getRole().set.IsSecondary
-		case holder.HasToken:
-		}
-		if isStray && m.isPerVM.Load() {
+		standing := m.tokens.registry.GetStanding(vm.Name)
+		if m.isPerVM.Load() && isStrayVM(standing, vm.State, peer.FindVM(vm.Name).State, m.getRole().set.IsSecondary) {
 			names = append(names, vm.Name)
 		}
 	}
 	return names
+}
+
+func isStrayVM(standing holder.Standing, state, peerState admin.VMState, isSecondary bool) bool {
+	switch standing {
+	case holder.AwaitsState:
+		return state == admin.VMMigrating && !peerState.HasProcess()
+	case holder.MustClaim: // Until a post-copy migration has ended, the running destination needs the source's memory.
+		return state.HasProcess() && state != admin.VMMigrating && peerState == admin.VMRunning
+	case holder.NoToken:
+		return state == admin.VMRunning && peerState == admin.VMRunning && isSecondary
+	default:
+		return false
+	}
 }
 
 // killStrayVMs takes and returns the time since which each VM has been stray.
