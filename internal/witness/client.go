@@ -84,8 +84,8 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	if record.Term == 0 {
 		return membership.Snapshot{}, errors.New("the next witness record must have a term above 0")
 	}
-	encodedRecord, recordErr := encodeVersion(recordVersion, record)
-	encodedLease, leaseErr := encodeValue(lease)
+	encodedRecord, recordErr := encodeVersion(recordVersion, c.prefix+recordKey, record)
+	encodedLease, leaseErr := encodeValue(c.prefix+leaseKey, lease)
 	if err := errors.Join(recordErr, leaseErr); err != nil {
 		return membership.Snapshot{}, err
 	}
@@ -136,7 +136,7 @@ func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error 
 		var writes []clientv3.Op
 		for node, checkpoint := range checkpoints {
 			key := c.prefix + formatCheckpointKey(block.NodeID(node))
-			encoded, err := encodeValue(checkpoint)
+			encoded, err := encodeValue(key, checkpoint)
 			if err != nil {
 				return err
 			}
@@ -179,7 +179,7 @@ func (c *Client) PublishStatus(status admin.Status) error {
 }
 
 func (c *Client) putValue(key string, value any) error {
-	encoded, err := encodeValue(value)
+	encoded, err := encodeValue(c.prefix+key, value)
 	if err != nil {
 		return err
 	}

@@ -66,25 +66,26 @@ func (o *Operator) ListPairs(ctx context.Context) ([]PairEntry, error) {
 	var entries []PairEntry
 	// Keys are sorted, so those of one pair are adjacent.
 	for _, stored := range response.Txn().Responses[0].GetResponseRange().GetKvs() {
-		pair, key, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), fleetPrefix), "/")
+		pair, _, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), fleetPrefix), "/")
 		if len(entries) == 0 || entries[len(entries)-1].Pair != pair {
 			entries = append(entries, PairEntry{Pair: pair})
 		}
 		entry := &entries[len(entries)-1]
-		entry.Err = errors.Join(entry.Err, o.pool.getPreferred().wrapError(entry.decodeKey(key, stored.Value)))
+		entry.Err = errors.Join(entry.Err, o.pool.getPreferred().wrapError(entry.decodeKey(string(stored.Key), stored.Value)))
 	}
 	removals := DecodeRemovals(response.Txn().Responses[1].GetResponseRange().GetKvs())
 	return slices.DeleteFunc(entries, func(entry PairEntry) bool { return removals.IsRemoved(entry.Pair) }), nil
 }
 
 func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
-	if key == recordKey {
+	name := strings.TrimPrefix(key, formatPairPrefix(e.Pair))
+	if name == recordKey {
 		e.Record, err = decodeRecord(key, value)
 	}
 	for node := range e.Summaries {
-		if key == formatStatusKey(block.NodeID(node)) {
+		if name == formatStatusKey(block.NodeID(node)) {
 			e.Summaries[node], err = decodeValue[*Summary](key, value)
-		} else if key == formatVolumesKey(block.NodeID(node)) {
+		} else if name == formatVolumesKey(block.NodeID(node)) {
 			e.Volumes[node], err = decodeValue[[]ListedVolume](key, value)
 		}
 	}

@@ -97,7 +97,7 @@ func formatPosition(position membership.LogPosition) []byte {
 
 // appendPositionChecksum adds two fields, so that one damaged separator cannot make them a part of the disk.
 func appendPositionChecksum(content []byte) []byte {
-	return fmt.Appendf(content, " crc32c %s", computeChecksum(valueVersion, content))
+	return fmt.Appendf(content, " crc32c %s", computeChecksum(valueVersion, positionKey, content))
 }
 
 // decodePosition accepts a value without a checksum, as a member before 0.6.0 stores it.

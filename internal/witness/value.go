@@ -18,6 +18,7 @@ const recordVersion, valueVersion = 3, 1
 var (
 	errChecksumMismatch = errors.New("its checksum does not match")
 	castagnoli          = crc32.MakeTable(crc32.Castagnoli)
+	recordPrefix        = fmt.Appendf(nil, `{"version":%d,`, recordVersion)
 )
 
 type envelope struct {
@@ -27,18 +28,20 @@ type envelope struct {
 	Checksum string `json:"crc32c,omitzero"`
 }
 
-func computeChecksum(version int, content []byte) string {
-	return fmt.Sprintf("%08x", crc32.Update(uint32(version), castagnoli, content))
+func computeChecksum(version int, key string, content []byte) string {
+	return fmt.Sprintf("%08x", crc32.Update(uint32(version), castagnoli, append([]byte(key), content...)))
 }
 
-func encodeValue(value any) (string, error) { return encodeVersion(valueVersion, value) }
+func encodeValue(key string, value any) (string, error) {
+	return encodeVersion(valueVersion, key, value)
+}
 
-func encodeVersion(version int, value any) (string, error) {
+func encodeVersion(version int, key string, value any) (string, error) {
 	content, err := json.Marshal(value)
 	if err != nil {
 		return "", err
 	}
-	encoded, err := json.Marshal(envelope{Version: version, Value: content, Checksum: computeChecksum(version, content)})
+	encoded, err := json.Marshal(envelope{Version: version, Value: content, Checksum: computeChecksum(version, key, content)})
 	return string(encoded), err
 }
 
@@ -53,7 +56,7 @@ func decodeVersion[T any](version int, key string, encoded []byte) (T, error) {
 	err := unmarshalStrictly(encoded, &stored)
 	switch {
 	case err != nil:
-	case stored.Checksum != "" && stored.Checksum != computeChecksum(stored.Version, stored.Value):
+	case stored.Checksum != "" && stored.Checksum != computeChecksum(stored.Version, key, stored.Value):
 		err = errChecksumMismatch
 	case stored.Version != version:
 		err = fmt.Errorf("format version is %d, and this program reads version %d", stored.Version, version)
@@ -112,4 +115,13 @@ func decodeRecord(key string, encoded []byte) (membership.Record, error) {
 		return record, fmt.Errorf("witness key %q holds a record without a term", key)
 	}
 	return record, nil
+}
+
+// CheckRecord fails if encoded starts like a record of the current version, and is no valid one for key.
+func CheckRecord(key string, encoded []byte) error {
+	if !bytes.HasPrefix(encoded, recordPrefix) {
+		return nil
+	}
+	_, err := decodeRecord(key, encoded)
+	return err
 }

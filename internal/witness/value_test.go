@@ -25,13 +25,13 @@ func requireDetectedFlips[T any](t *testing.T, encoded []byte, expected T, decod
 }
 
 func TestEveryFlippedBitIsDetected(t *testing.T) {
-	encoded, err := encodeVersion(recordVersion, degradedRecord)
+	encoded, err := encodeVersion(recordVersion, "key", degradedRecord)
 	require.NoError(t, err)
 	requireDetectedFlips(t, []byte(encoded), degradedRecord, decodeRecord)
 
 	position := membership.LogPosition{Term: 3, Batch: 4096, RunID: 9, Disk: "disk"}
 	lease := membership.Lease{RenewedAt: 12345, Checkpoint: membership.Checkpoint{Disk: "disk", Number: 7}, Position: position}
-	encoded, err = encodeValue(lease)
+	encoded, err = encodeValue("key", lease)
 	require.NoError(t, err)
 	requireDetectedFlips(t, []byte(encoded), lease, decodeValue[membership.Lease])
 
@@ -55,13 +55,13 @@ func TestValuesWithoutChecksum(t *testing.T) {
 }
 
 func FuzzDecodedRecordCanBeEncodedAgain(f *testing.F) {
-	encoded, err := encodeVersion(recordVersion, degradedRecord)
+	encoded, err := encodeVersion(recordVersion, "key", degradedRecord)
 	require.NoError(f, err)
 	f.Add([]byte(encoded))
 	f.Add([]byte(`{"version":1,"value":{"term":7,"primary":"b","tenure":6}}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if record, err := decodeRecord("key", content); err == nil {
-			encoded, err := encodeVersion(recordVersion, record)
+			encoded, err := encodeVersion(recordVersion, "key", record)
 			require.NoError(t, err)
 			decoded, err := decodeRecord("key", []byte(encoded))
 			require.NoError(t, err)

@@ -11,10 +11,6 @@ A bit flipped in the field name `degraded` of a record, in a member's database. 
 The checksum is an additional field, and the versions stay. A new version would have stopped the node of 0.5.0 that still serves during an upgrade, as soon as its peer had published a checkpoint.
 A value without a checksum is accepted, because released witnesses hold such values. A record then must have no unknown field. The upgrade's own changes of membership replace it.
 
-The first version of this fix was incomplete: see [L1030](L1030-harmless-flip-splits-the-witness.md).
-
-**What remains:** a damaged key is noticed only while its member runs. At its next start etcd files that revision under the damaged key, so the record is missing, or for two minutes after a change is its previous revision.
-The second case could admit an excluded node if that member answers. It was found by reading, and not reproduced.
-So was damage that exists only while a member evaluates one swap, after which the members differ with valid checksums. Both need a swap's result to be confirmed by a second member.
+The first version of this fix was incomplete: see [L1030](L1030-harmless-flip-splits-the-witness.md) and [L1033](L1033-damaged-key-revives-previous-record.md).
 
 **Tests:** `TestEveryFlippedBitIsDetected` tries every bit, and `TestDamagedMemberIsNamedAndSkipped` damages a running member. Both fail without the fix.

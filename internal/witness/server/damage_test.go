@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,9 +13,10 @@ import (
 
 	"twindisk/internal/control/membership"
 	"twindisk/internal/daemon/config"
+	"twindisk/internal/witness/server"
 )
 
-// damageDatabase changes the last byte of each occurrence of pattern in the database of a running member.
+// damageDatabase changes the last byte of each occurrence of pattern in the database of a member.
 func (w *testWitness) damageDatabase(index int, pattern string) {
 	path := filepath.Join(w.members[index].DataDirectory, "etcd/member/snap/db")
 	var content []byte
@@ -54,4 +56,15 @@ func TestDamagedMemberIsNamedAndSkipped(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMemberWithDamagedKeyDoesNotStart(t *testing.T) {
+	w := startWitness(t, 1)
+	client, record := w.dial(w.createPair("pair1"), "pair1"), membership.Record{Term: 17, Degraded: true}
+	require.Equal(t, record, w.swap(client, membership.Record{}, record).Record)
+	w.stops[0]()
+	w.damageDatabase(0, "/twindisk/pairs/pair1") // That is another valid name.
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, server.Run(ctx, w.members[0]), `the data_directory of a single one: decode "/twindisk/pairs/pair0/state/record"`)
 }

@@ -71,6 +71,9 @@ func (q *quota) admitPut(pair string, put *pb.PutRequest, sizeBytes int, now tim
 	if !witness.IsNodeKey(pair, key) || put.IgnoreValue {
 		return status.Errorf(codes.PermissionDenied, "pair %q may not write the key %q", pair, key)
 	}
+	if err := witness.CheckRecord(key, put.Value); err != nil { // It would prevent each member's next start.
+		return status.Errorf(codes.PermissionDenied, "pair %q may not write an invalid record: %v", pair, err)
+	}
 	account := quotaAccount{pair, strings.HasPrefix(key, witness.FormatStatePrefix(pair))}
 	limiter, isKnown := q.limiters.Load(account)
 	if !isKnown {

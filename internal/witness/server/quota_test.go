@@ -39,6 +39,7 @@ func TestQuotaRefusesWhatNoNodeSends(t *testing.T) {
 		"unknown key":        newPut("pair1", "status/c", 1),
 		"operator's key":     newPut("pair1", "registered", 1),
 		"previous value":     repeatedPut,
+		"invalid record":     &pb.PutRequest{Key: repeatedPut.Key, Value: []byte(`{"version":3,"value":{"term":1},"crc32c":"0"}`)},
 		"deletion":           &pb.DeleteRangeRequest{},
 		"compaction":         &pb.CompactionRequest{},
 		"nested transaction": wrapInTransaction(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{}}}),

@@ -110,6 +110,9 @@ func serve(ctx context.Context, settings *setup.Server) (err error) {
 		}
 		etcd.Close()
 	}()
+	if err := checkRecords(etcd.Server.Backend()); err != nil {
+		return err
+	}
 	stopMetrics, err := serveMetrics(settings, etcd)
 	if err != nil {
 		return fmt.Errorf("listen on metrics_address: %w", err)
