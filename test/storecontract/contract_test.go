@@ -5,6 +5,7 @@ package storecontract_test
 import (
 	"bytes"
 	"maps"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -124,4 +125,16 @@ func TestRangeBeyondCapacityOfDeviceFails(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWriteToFullThinDeviceFailsNoSync(t *testing.T) {
+	pool := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", pool, "tmpfs", 0, "size=4k"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(pool, unix.MNT_DETACH)) })
+	runCommand(t, "truncate", "--size", strconv.Itoa(fileSize), pool+"/backing")
+	s := openKernelFile(t, attachLoopDevice(t, pool+"/backing"))
+	require.NoError(t, s.execute(newWrite(0, 1, false)))
+	require.ErrorIs(t, s.execute(newWrite(1, 2, true)), unix.ENOSPC)
+	require.NoError(t, s.sync())
+	s.requireContent(t, 0, 1)
 }

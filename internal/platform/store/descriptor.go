@@ -43,7 +43,7 @@ type descriptor struct {
 	punchReserve *reserve
 }
 
-// perform executes op.
+// perform executes op. It leaves the sync of a durable write to the caller.
 func (d *descriptor) perform(op *Op) error {
 	for {
 		err := d.dispatch(op)
@@ -66,7 +66,10 @@ func (d *descriptor) dispatch(op *Op) error {
 		}
 		return d.read(op.Data, op.Offset)
 	case Write:
-		return d.performWrite(op)
+		if len(op.Gathered) > 0 {
+			return d.writeGathered(op)
+		}
+		return d.write(op.Data, op.Offset)
 	case Sync:
 		return unix.Fdatasync(d.fd)
 	case Discard:
@@ -85,18 +88,6 @@ func (d *descriptor) dispatch(op *Op) error {
 		return err
 	}
 	return unix.EINVAL
-}
-
-// performWrite leaves the sync of a file on a disk to the caller.
-func (d *descriptor) performWrite(op *Op) error {
-	flags := 0
-	if op.IsDurable && d.medium != diskFile {
-		flags = unix.RWF_DSYNC
-	}
-	if len(op.Gathered) > 0 {
-		return d.writeGathered(op, flags)
-	}
-	return d.write(op.Data, op.Offset, flags)
 }
 
 // getSize fails for a block device of 0 bytes, which is how Linux presents a dead drive.
@@ -162,10 +153,10 @@ func (d *descriptor) read(data []byte, offset int64) error {
 	return nil
 }
 
-// write writes all of data. flags are those of pwritev2.
-func (d *descriptor) write(data []byte, offset int64, flags int) error {
+// write writes all of data.
+func (d *descriptor) write(data []byte, offset int64) error {
 	for len(data) > 0 {
-		count, err := d.writeOnce(data, offset, flags)
+		count, err := unix.Pwrite(d.fd, data, offset)
 		if err != nil {
 			return err
 		}
@@ -177,12 +168,12 @@ func (d *descriptor) write(data []byte, offset int64, flags int) error {
 	return nil
 }
 
-// writeGathered writes all of op.Data and op.Gathered. flags are those of pwritev2.
-func (d *descriptor) writeGathered(op *Op, flags int) error {
-	var array [64]unix.Iovec // unix.Pwritev2 allocates for more than eight.
+// writeGathered writes all of op.Data and op.Gathered.
+func (d *descriptor) writeGathered(op *Op) error {
+	var array [64]unix.Iovec // unix.Pwritev allocates for more than eight.
 	vectors := appendVectors(appendVectors(array[:0], op.Data), op.Gathered...)
-	result, _, errno := unix.Syscall6(unix.SYS_PWRITEV2, uintptr(d.fd),
-		uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)), uintptr(op.Offset), 0, uintptr(flags))
+	result, _, errno := unix.Syscall6(unix.SYS_PWRITEV, uintptr(d.fd),
+		uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)), uintptr(op.Offset), 0, 0)
 	if errno != 0 {
 		return errno
 	}
@@ -191,19 +182,12 @@ func (d *descriptor) writeGathered(op *Op, flags int) error {
 	for _, vector := range vectors {
 		buffer := unsafe.Slice(vector.Base, vector.Len)
 		skippedCount := min(writtenCount, len(buffer))
-		if err := d.write(buffer[skippedCount:], offset+int64(skippedCount), flags); err != nil {
+		if err := d.write(buffer[skippedCount:], offset+int64(skippedCount)); err != nil {
 			return err
 		}
 		writtenCount, offset = writtenCount-skippedCount, offset+int64(len(buffer))
 	}
 	return nil
-}
-
-func (d *descriptor) writeOnce(data []byte, offset int64, flags int) (int, error) {
-	if flags == 0 {
-		return unix.Pwrite(d.fd, data, offset) // The kernel copies no vector for it.
-	}
-	return unix.Pwritev2(d.fd, [][]byte{data}, offset, flags)
 }
 
 func (d *descriptor) extend(op *Op) error {

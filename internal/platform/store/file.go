@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -60,6 +61,8 @@ type request struct {
 	isDurable bool
 	// hasOwnSync means that the write has succeeded, and that a second system call was to sync it.
 	hasOwnSync bool
+	// unattributedErr is the lack of space that either a write or its sync has met, in one system call.
+	unattributedErr error
 	// failedSyncCount is that of the file at the request's start.
 	failedSyncCount uint64
 	// These belong to the confirmer.
@@ -177,7 +180,7 @@ func (r *request) onAIODone() {
 	case r.isRefused || errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR:
 		r.startBlocking()
 	case IsNoSpace(errno):
-		r.noteFailure(errno)
+		r.unattributedErr = errno
 		r.startBlocking()
 	default:
 		r.noteFailure(errno)
@@ -214,12 +217,12 @@ func (r *request) startBlocking() {
 	f.executor.Offload(r.performFn, r.onBlockingDoneFn)
 }
 
-// perform syncs a durable write to a file on a disk in a call of its own. With RWF_DSYNC, a write that allocates would keep
-// the inode's lock during the journal's commit, and so each file would have only one request for each commit.
+// perform syncs a durable write in a call of its own, which tells the two calls' errors apart. With RWF_DSYNC, a write that
+// allocates would also keep the inode's lock during the journal's commit, and so each file would have only one request for each commit.
 func (r *request) perform() {
 	d := r.file.descriptor
 	r.err = d.perform(r.op)
-	if r.hasOwnSync = r.err == nil && r.op.isSyncingWrite() && d.medium == diskFile; r.hasOwnSync {
+	if r.hasOwnSync = r.err == nil && r.op.isSyncingWrite() && d.medium != memoryFile; r.hasOwnSync {
 		r.err = d.perform(&ownSync)
 	}
 	if r.totalRetryDelay >= noSpaceTimeout && IsNoSpace(r.err) {
@@ -239,11 +242,12 @@ func (r *request) onBlockingDone() {
 
 // onResult handles the result of perform.
 func (r *request) onResult() {
-	// A write to a regular file that lacks space has not reached its sync.
-	isHoleWrite := IsNoSpace(r.err) && r.op.Kind == Write && !r.hasOwnSync && r.file.descriptor.medium != blockDevice
-	if r.err != nil && !isHoleWrite {
-		r.noteFailure(r.err)
+	// A write that lacks space has not reached its sync. Any other result leaves the sync as the cause of unattributedErr.
+	isHoleWrite := IsNoSpace(r.err) && r.op.Kind == Write && !r.hasOwnSync
+	if err := cmp.Or(r.err, r.unattributedErr); err != nil && !isHoleWrite {
+		r.noteFailure(err)
 	}
+	r.unattributedErr = nil
 	if !IsNoSpace(r.err) || r.op.Kind == Sync || !r.scheduleRetry() {
 		r.complete(r.err)
 	}

@@ -131,3 +131,22 @@ func TestWriteInFlightDuringFailedSyncFailsTheNextOne(t *testing.T) {
 		f.requireSuccess(image, sync)
 	}
 }
+
+// The write succeeds when it is repeated without its sync, so that sync has failed.
+func TestLackOfSpaceInSyncOfAIOWriteFailsTheNextSync(t *testing.T) {
+	f := newFixture(t)
+	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize).(*file)
+	data, done := allocateBuffer(t, block.Size, 1), make(chan struct{})
+	f.requireSuccess(image, &Op{Kind: Write, Data: data})
+	write := &Op{Kind: Write, Offset: block.Size, Data: data, IsDurable: true, OnDone: func() { close(done) }}
+	f.loop.Call(func() {
+		r := image.getRequest(write)
+		r.aioResult = -int64(unix.ENOSPC)
+		r.onAIODone()
+	})
+	<-done
+	require.NoError(t, write.Err)
+	sync := &Op{Kind: Sync}
+	f.runOps(image, sync)
+	require.ErrorIs(t, sync.Err, unix.EIO)
+}

@@ -160,7 +160,7 @@ func (d *descriptor) overwriteNonZero(offset, length int64) error {
 			for runEnd < len(content) && isDirty(runEnd) {
 				runEnd = min(runEnd+block.Size, len(content))
 			}
-			if err := d.write(d.zeros[:runEnd-first], offset+int64(first), 0); err != nil {
+			if err := d.write(d.zeros[:runEnd-first], offset+int64(first)); err != nil {
 				return err
 			}
 			first = runEnd
@@ -179,7 +179,7 @@ func (d *descriptor) writeZeros(offset, length int64) error {
 		return err
 	}
 	for end := offset + length; offset < end; offset += zeroChunkSize {
-		if err := d.write(d.zeros[:min(zeroChunkSize, end-offset)], offset, 0); err != nil {
+		if err := d.write(d.zeros[:min(zeroChunkSize, end-offset)], offset); err != nil {
 			return err
 		}
 	}
