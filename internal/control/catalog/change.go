@@ -14,7 +14,6 @@ import (
 	"twindisk/internal/control/metadata"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/platform/store"
-	"twindisk/internal/storage/volumestate"
 )
 
 // The methods of this file run on a serving primary. A peer that is away gets the change with the next Merge.
@@ -166,14 +165,8 @@ func (c *Catalog) SetImporting(t *task.Task, id uint64, isImporting bool) error 
 		return nil
 	}
 	entry := previous
-	entry.IsImporting = isImporting
+	entry.IsImporting, entry.IsRollingBack = isImporting, isImporting
 	return c.updateEntry(t, previous, entry)
-}
-
-// IsRollingBack reports an import into a volume that guests could use before.
-func (c *Catalog) IsRollingBack(t *task.Task, entry Entry) bool {
-	volume := c.volumes[entry.ID]
-	return entry.IsImporting && volume != nil && volume.GetHistory(t).Stage == volumestate.Finished
 }
 
 func newImportError(name string) error {
@@ -261,10 +254,9 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
 	entry, _ := c.file.FindByID(id)
-	hasHadGuests := entry.IsFinished() || c.IsRollingBack(t, entry)
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
 	tombstone := metadata.Tombstone{ID: id, Generation: generation}
-	if hasHadGuests {
+	if entry.WasFinished() {
 		record, _ := c.Owner.GetRecord()
 		tombstone.NameDigest = metadata.DigestName(entry.Name)
 		tombstone.KeepsImage = record.IsForced && c.volumes[id] != nil && c.volumes[id].IsIncomplete()

@@ -61,6 +61,8 @@ type node struct {
 	// volumes holds the published volumes by name.
 	volumes map[string]*fakeVolume
 	faults  fileFaults
+	// history is that of each replica.
+	history replicas.History
 	// onOpen, if set, runs in each OpenFiles.
 	onOpen func(t *task.Task)
 }
@@ -284,7 +286,7 @@ func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 	return nil
 }
 
-func (v *fakeVolume) GetHistory(*task.Task) replicas.History { return replicas.History{} }
+func (v *fakeVolume) GetHistory(*task.Task) replicas.History { return v.node.history }
 
 func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 	return store.RunOp(t, v.file, op)

@@ -90,7 +90,7 @@ func (c *volumeSet) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry
 		history = volume.GetHistory(t)
 	}
 	isFinished := history.Stage == volumestate.Finished
-	entry.IsImporting = entry.IsImporting && !isFinished
+	entry.IsImporting = entry.IsRollingBack || entry.IsImporting && !isFinished // A rollback keeps the stage.
 	hasAdoptedContent := isFinished || err == nil && !volume.IsIncomplete() && history.InitializedSize >= entry.Size
 	if err == nil && history.Stage != volumestate.Unfinished && (!entry.IsBeingAdopted() || hasAdoptedContent) {
 		size = history.InitializedSize

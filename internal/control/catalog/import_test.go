@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/task"
+	"twindisk/internal/storage/volumestate"
 )
 
 func (n *node) beginImport(name string) {
@@ -73,4 +74,32 @@ func TestRollbackReachesBothCatalogs(t *testing.T) {
 	f.a.startRollback("vm")
 	require.True(t, f.a.volumes["vm"].entry.IsImporting)
 	require.True(t, f.b.volumes["vm"].entry.IsImporting)
+}
+
+func TestRollbackOutlastsPromotionWithUntrustedCatalog(t *testing.T) {
+	f := newFixture(t, 1)
+	f.a.createWithData("vm")
+	f.a.startRollback("vm")
+	f.a.history.Stage = volumestate.Finished
+	f.a.replaceFile(getImagePath("vm"), "vm")
+	err := f.a.start(false)
+	require.ErrorIs(t, err, ErrForeignImage)
+	f.a.catalog.AwaitPeer(err)
+	f.a.acceptImage(getImagePath("vm"))
+	require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
+	require.True(t, f.a.volumes["vm"].entry.IsImporting)
+}
+
+func TestRejoinKeepsVolumeThatPromotedNodeRollsBack(t *testing.T) {
+	f := newFixture(t, 1)
+	f.a.createWithData("vm")
+	f.promoteA(func() {})
+	f.a.startRollback("vm")
+	f.rejoinB()
+	for _, n := range []*node{f.a, f.b} {
+		n.requireData("vm")
+		require.True(t, n.volumes["vm"].entry.IsImporting)
+	}
+	require.NoError(t, f.a.finishImport("vm"))
+	require.True(t, f.b.volumes["vm"].entry.IsFinished())
 }

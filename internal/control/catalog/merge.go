@@ -134,7 +134,7 @@ func (m merger) mergeVolumes() metadata.Catalog {
 func (m merger) isOffline(entry Entry) bool {
 	other, _ := m.loser.Catalog.FindByID(entry.ID)
 	isIncomplete := entry.ReadySize > 0 && slices.Contains(m.winner.incompleteIDs, entry.ID)
-	return m.record.IsForced && (isIncomplete || other.IsFinished() && !entry.IsFinished())
+	return m.record.IsForced && (isIncomplete || other.WasFinished() && !entry.WasFinished())
 }
 
 // mergeEntries returns the winner's version of a volume, with what only the loser knows of its own image.
@@ -168,7 +168,7 @@ func (m merger) dropEntry(merged metadata.Catalog, entry Entry) metadata.Catalog
 	switch {
 	case !isDeleted && entry.ReadySize == 0 && !entry.IsBeingAdopted() && !m.record.IsForced:
 		tombstone = metadata.Tombstone{ID: entry.ID, Generation: m.generation}
-	case !isDeleted, hadNoContent && entry.IsFinished() && m.record.IsForced:
+	case !isDeleted, hadNoContent && entry.WasFinished() && m.record.IsForced:
 		tombstone = m.newKeepingTombstone(entry)
 	case tombstone.Generation.Compare(entry.Generation) <= 0:
 		tombstone.Generation = m.generation

@@ -47,7 +47,7 @@ func (c *Catalog) ListDiscardedImages(t *task.Task, primaryVolumes []Entry) (dis
 			other, found := metadata.Catalog{Volumes: primaryVolumes}.FindByID(entry.ID)
 			discarded = append(discarded, DiscardedImage{
 				Entry: entry, Size: max(entry.Size, other.Size), MayHaveMetadata: mayHaveMetadata, image: image,
-				IsOverwritten: found && (other.IsFinished() || !entry.IsFinished()),
+				IsOverwritten: found && (other.WasFinished() || !entry.WasFinished()),
 			})
 		}
 	}

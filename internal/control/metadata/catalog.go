@@ -83,6 +83,8 @@ type CatalogEntry struct {
 	// IsNameReused means that a VM may have been defined for a deleted volume of this name.
 	IsNameReused bool         `json:"is_name_reused,omitzero"`
 	Limits       admin.Limits `json:"limits,omitzero"`
+	// IsRollingBack means that IsImporting is that of a restore in place, into a volume that was finished before.
+	IsRollingBack bool `json:"is_rolling_back,omitzero"`
 	// Generation is that of the latest change to the fields above.
 	Generation Generation `json:"generation"`
 	// Identities holds the store.Info.FormatStoredIdentity of each node's image, or "" if it is unknown. Only that node changes it.
@@ -149,6 +151,9 @@ func (e CatalogEntry) IsUnfinishedOn(node block.NodeID) bool {
 
 // IsFinished reports that guests can use the volume.
 func (e CatalogEntry) IsFinished() bool { return e.ReadySize > 0 && !e.IsImporting }
+
+// WasFinished reports that guests may have used the volume.
+func (e CatalogEntry) WasFinished() bool { return e.IsFinished() || e.IsRollingBack }
 
 // HasNoSource reports an adoption that cannot finish, so neither image may overwrite the other.
 func (e CatalogEntry) HasNoSource() bool { return e.IsBeingAdopted() && e.IsOriginReplaced }

@@ -29,7 +29,7 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 	err := p.changeCatalog(t, operation, func() (err error) {
 		// An import skips zeros, so it needs a new volume.
 		existing, _ := p.catalog.Find(spec.Name)
-		if spec.IsImporting && existing.IsImporting && !p.catalog.IsRollingBack(t, existing) {
+		if spec.IsImporting && existing.IsImporting && !existing.IsRollingBack {
 			if _, err = p.deleteVolumeLocked(t, spec.Name); err != nil {
 				return err
 			}
