@@ -90,7 +90,7 @@ func newVolumeAdoptCommand() *cobra.Command {
 			return err
 		}
 		if err := resizeVolume(cmd, node, spec.Name, spec.Size); err != nil {
-			return fmt.Errorf("volume %s is adopted, but needs `twindisk volume resize`: %w", spec.Name, err)
+			return fmt.Errorf("volume %s is adopted, but lacks its size and its limits: %w; then repeat the command with --if-not-exists", spec.Name, err)
 		}
 		return nil
 	})

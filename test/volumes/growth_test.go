@@ -87,3 +87,18 @@ func TestFailedIncrementNamesSizeToRepeat(t *testing.T) {
 	p.RunCommand(nodeA, 0, "volume", "adopt", "old", "--path-a", createFile(t, data[:imageSize]), "--path-b", createFile(t, data))
 	p.RequireRefusal(nodeA, fmt.Sprint("must use --size ", 2*imageSize), "volume", "resize", "old", "--size", fmt.Sprint("+", imageSize))
 }
+
+func TestAdoptionWithSizeIsRepeatedAsAdvised(t *testing.T) {
+	t.Parallel()
+	p, data := pairtest.Start(t, 0, 0), pairtest.GenerateData(1, 2*imageSize)
+	path := createFile(t, data)
+	adopt := []string{
+		"volume", "adopt", "old", "--path-a", createFile(t, data[:imageSize]), "--path-b", path, "--size", fmt.Sprint(2 * imageSize), "--iops", "1000",
+	}
+	p.RequireRefusal(nodeA, "repeat the command with --if-not-exists", adopt...)
+	p.RunCommand(nodeB, 0, "volume", "accept-image", path)
+	p.RunCommand(nodeA, 0, append(adopt, "--if-not-exists")...)
+	volume := findVolume(p, nodeA, "old")
+	require.EqualValues(t, 2*imageSize, volume.ReadySize)
+	require.EqualValues(t, 1000, volume.Limits.IOPS)
+}
