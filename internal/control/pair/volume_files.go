@@ -150,7 +150,7 @@ func (v *volume) ReopenImage(t *task.Task, isReplaced bool) error {
 }
 
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Resize(t, size, isZeroed) })
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, size, isZeroed) })
 }
 
 func (v *volume) MarkIncomplete(t *task.Task) error {

@@ -45,7 +45,7 @@ type comparison struct {
 	deferred rangeset.Set
 	// peerOpen holds the blocks for which a listed peer has an open record.
 	peerOpen rangeset.Set
-	// compared holds the blocks that have left unsynced, until SaveProgress.
+	// compared holds the blocks that have left unsynced or deferred as equal, until SaveProgress.
 	compared rangeset.Set
 }
 
@@ -88,11 +88,12 @@ func (c *comparison) isListed(blocks rangeset.Range) bool {
 
 // noteEqual reports that both nodes have the same result for blocks.
 func (c *comparison) noteEqual(blocks rangeset.Range) {
-	for run := range c.unsynced.Runs(blocks) {
-		c.compared.Add(run)
+	for _, uncompared := range []*rangeset.Set{&c.unsynced, &c.deferred} {
+		for run := range uncompared.Runs(blocks) {
+			c.compared.Add(run)
+		}
+		uncompared.Remove(blocks)
 	}
-	c.unsynced.Remove(blocks)
-	c.deferred.Remove(blocks)
 	c.peerOpen.Remove(blocks)
 }
 

@@ -160,6 +160,16 @@ func (v *Volume) SetCondition(t *task.Task, condition volumestate.Condition) err
 	return err
 }
 
+// Resize is Replica.Resize. Linked replicas grow together and both get each later write, so the added blocks need no comparison.
+func (v *Volume) Resize(t *task.Task, sizeBytes int64, erase bool) error {
+	link, previous := v.link, v.GetBlocks()
+	err := v.Replica.Resize(t, sizeBytes, erase)
+	if link != nil && v.link == link && v.GetBlocks().Count > previous.Count && !faultpoint.IsActive("linked-growth-stays-dirty") {
+		v.Replica.ClearDirty(rangeset.Between(previous.End(), v.GetBlocks().End()))
+	}
+	return err
+}
+
 func (v *Volume) awaitPreviousLink(t *task.Task) {
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting && v.peerRequestCount == 0 })
 }
@@ -257,6 +267,7 @@ func (v *Volume) saveCompared(t *task.Task, c *caller, compared *rangeset.Set) e
 	if !faultpoint.IsActive("clean-without-peer-position") {
 		v.Replica.NotePeerPosition(position)
 	}
+	compared.RetainSet(&v.comparison.compared) // MarkAllUnsynced may have run meanwhile.
 	v.comparison.compared.RemoveSet(compared)
 	compared.RetainSet(v.Replica.GetSets().Dirty)
 	for run := range compared.Runs(v.GetBlocks()) {

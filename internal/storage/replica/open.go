@@ -175,12 +175,10 @@ func (r *Replica) replayLog(t *task.Task) error {
 	hasServedAlone, hasMissedWrite := header.OwnSeriesStart != 0, false
 	for index, logged := range found.entries {
 		switch {
-		case logged.offset < wal.Offset(header.ReplayOffset):
+		case logged.offset < wal.Offset(header.LogOffset): // The checkpoint has its effect, and needs only payloads from there.
 		case logged.kind != kindStored:
 			r.applyEntry(&logged.entry)
-			if logged.offset >= wal.Offset(header.LogOffset) {
-				hasServedAlone, hasMissedWrite = hasServedAlone || logged.kind == kindOwnSeries, hasMissedWrite || logged.flags&flagMissed != 0
-			}
+			hasServedAlone, hasMissedWrite = hasServedAlone || logged.kind == kindOwnSeries, hasMissedWrite || logged.flags&flagMissed != 0
 		case uint64(logged.position) > r.state.GetGeneration() && !faultpoint.IsActive("stale-state-hides-condition"):
 			return fmt.Errorf("the volume's checkpoint is older than generation %d, which it had reached", logged.position)
 		}

@@ -149,9 +149,6 @@ func (r *Replica) findReplayOffset(durable, maxLag wal.Offset) wal.Offset {
 	if appended := &r.writeBack.appended; appended.Len() > 0 && !faultpoint.IsActive("checkpoint-passes-appended-payload") {
 		offset = min(offset, appended.Peek())
 	}
-	if NeedsFullComparison(r.state.Condition) { // A replay of earlier entries could shrink its dirty set.
-		return offset
-	}
 	r.Image.payloads.forEach(allBlocks, func(found *payload) {
 		if found.offset+maxLag >= durable && found.offset >= max(1, wal.Offset(r.state.ReplayOffset)) {
 			offset = min(offset, found.offset)
