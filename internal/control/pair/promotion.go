@@ -97,6 +97,10 @@ func (p *Pair) acceptContent(t *task.Task) error {
 	if err := p.startLog(t); err != nil {
 		return err
 	}
+	readySizes := map[*volume]int64{} // A volume's loop must not read v.entry.
+	for _, v := range p.volumes {
+		readySizes[v] = v.entry.ReadySize
+	}
 	return p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		if v.IsIncomplete() {
 			_ = v.Disconnect(t) // The copied blocks may be the only ones left. After an error, the volume is offline too.
@@ -104,6 +108,9 @@ func (p *Pair) acceptContent(t *task.Task) error {
 		}
 		if isConfirmedCopy && !faultpoint.IsActive("promotion-rejects-log-of-copy") {
 			_ = v.CompleteOrKeepPayloads(t, true) // A block that stays unwritten fails its reads, and is reported.
+		}
+		if !isRolledBack { // Otherwise each block without a checksum becomes bad.
+			v.EraseUninitialized(t, readySizes[v])
 		}
 		return v.AcceptContent(t, isRolledBack)
 	})

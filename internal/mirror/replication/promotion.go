@@ -3,13 +3,21 @@ package replication
 import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
+	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/storage/volumestate"
 )
 
 // AcceptContent makes the replica of a detached volume current as it is, on an operator's word. Reads of a block that fails its
 // checksum, or has lost it, still fail. isRolledBack means that the node's whole store may be an earlier state of itself.
 func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
+	if v.Replica.GetCondition() == volumestate.Outdated { // Its node may be listed, so nothing else shows this loss.
+		reports := []divergence.Report{v.newReport(v.GetBlocks(), divergence.AcceptedLoss, &v.shared.Self, false)}
+		reports[0].Coarse = true
+		v.shared.BeforeRepair(t, reports)
+		v.report(reports)
+	}
 	if isRolledBack {
 		if err := v.SetCondition(t, volumestate.RolledBack); err != nil {
 			return err
@@ -30,4 +38,14 @@ func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
 		v.Replica.SetAttachment(v.reservePosition(), block.AttachmentValue{})
 	}
 	return v.SetCondition(t, volumestate.Current)
+}
+
+// EraseUninitialized is Replica.EraseUninitialized for the first readySize bytes of a thick volume. It precedes AcceptContent.
+func (v *Volume) EraseUninitialized(t *task.Task, readySize int64) {
+	if !v.Replica.Image.IsThick || faultpoint.IsActive("promotion-serves-uninitialized-blocks") {
+		return
+	}
+	if err := v.Replica.EraseUninitialized(t, rangeset.Range{Count: readySize / block.Size}, v.reservePosition); err != nil {
+		v.shared.Logger.Error("cannot zero the growth that this node has missed, so its reads fail", "volume", v.name, "error", err)
+	}
 }
