@@ -80,8 +80,8 @@ type Options struct {
 	OnResyncChange func(isRunning bool)
 	// OnPeerContact, unless it is nil, follows each control message and progress notice of the peer. It must not block.
 	OnPeerContact func()
-	// BeginContentChange, unless it is nil, precedes an accepted loss in the volume with name, or in all if that is
-	// empty. Unless it fails, end follows the change.
+	// BeginContentChange, unless it is nil, precedes a repair that may change what guests read from the volume with name,
+	// or from all if that is empty. Unless it fails, end follows the change.
 	BeginContentChange func(t *task.Task, name string) (end func(), err error)
 	// DescribeClients may be nil. It must not block.
 	DescribeClients func() Clients

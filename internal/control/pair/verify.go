@@ -46,7 +46,8 @@ func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation admin.Opera
 	if err := p.awaitServingUnlessCancelled(t, operation); err != nil {
 		return admin.ScanResult{}, err
 	}
-	if begin := p.options.BeginContentChange; begin != nil && spec.AcceptsLoss && !spec.DryRun && p.machine.IsPrimary() {
+	mayChangeContent := !spec.DryRun && (spec.AcceptsLoss || spec.Source != p.options.Self)
+	if begin := p.options.BeginContentChange; begin != nil && mayChangeContent && p.machine.IsPrimary() {
 		end, err := begin(t, spec.Volume)
 		if err != nil {
 			return admin.ScanResult{}, fmt.Errorf("invalidate the saved VMs: %w", err)
