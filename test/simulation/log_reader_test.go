@@ -133,6 +133,10 @@ func (l *logReader) applyEntry(entry []byte, blocks [][]byte) {
 			l.payloads[blockKey{volumeID, first + int64(offset)}] = loggedBlock{position, content}
 		}
 	case settlementKind, releaseKind:
+		const keepsPayloadsFlag = 16
+		if entry[1]&keepsPayloadsFlag != 0 {
+			return
+		}
 		for key, logged := range l.payloads {
 			if key.volumeID == volumeID && first <= key.index && key.index < first+count && logged.position <= position {
 				delete(l.payloads, key)

@@ -72,9 +72,19 @@ func (o *oracle) noteSwap() {
 				}
 				state.damage.isExcused = true
 			}
+			if wasStale && !state.isStale {
+				o.requireReadmittedCopy(id, b)
+			}
 		}
 	}
 	o.noteFault()
+}
+
+// requireReadmittedCopy is rule 1 at the swap that lists id again: it durably has each write that it had missed.
+func (o *oracle) requireReadmittedCopy(id block.NodeID, b *blockState) {
+	if !o.hasStorageFault(id, b) && !o.hasStorageFault(id.Peer(), b) {
+		o.g.requireOnDisk("a readmitted copy", id, b.volume, b.index*block.Size, block.Size, anyWrite)
+	}
 }
 
 // followOpenWrites follows a swap. A node that is listed again without a resync, because its peer was restored

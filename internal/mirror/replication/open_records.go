@@ -45,6 +45,22 @@ func (v *Volume) completeAfterRecovery(t *task.Task, flush *operation) {
 	v.completePart(flush, nil)
 }
 
+// maxOpenRecordCount is well below the number of records for which a checkpoint has space on a full disk.
+const maxOpenRecordCount = 128
+
+// completeFailedWrite is complete for a write that may have left its record open. Beyond maxOpenRecordCount, it first
+// decides that record. A guest could otherwise fail writes until no checkpoint frees the log, which all volumes share.
+func (v *Volume) completeFailedWrite(op *operation, err error) {
+	if v.Replica.CountOpenRecords() <= maxOpenRecordCount || faultpoint.IsActive("failed-writes-keep-open-records") {
+		v.complete(op, err)
+		return
+	}
+	v.startActiveTask(func(t *task.Task) {
+		_ = v.reconcileOpenRuns(t, op.header.Blocks, Job{}, v.reconcileLocked) // After an error, the next scan does.
+		v.complete(op, err)
+	})
+}
+
 // decideOpenRecords applies table B to the locked blocks of a write, where they need it.
 func (v *Volume) decideOpenRecords(t *task.Task, blocks rangeset.Range) error {
 	return v.reconcileOpenRuns(t, blocks, Job{precedesWrite: true}, v.reconcileLocked)

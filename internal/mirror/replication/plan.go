@@ -352,6 +352,17 @@ func (r *reconciliation) planSettlement(b *examinedBlock, s side, p plan, sum ch
 	return sum, found.OpenPosition != 0 || found.Stored != sum || !found.IsBad
 }
 
+// checkVolatileCopies refuses to accept a loss that table B has not found, because it awaits a successful sync.
+func (r *reconciliation) checkVolatileCopies(runs []plannedRun) error {
+	for _, run := range runs {
+		if run.acceptsLoss && run.cause == "" && !faultpoint.IsActive("accepted-loss-overwrites-undecided-block") {
+			return fmt.Errorf("a node cannot sync its image, so block %d is undecided, and may have an intact copy: "+
+				"repair that disk, and repeat the command if reads still fail", run.blocks.First)
+		}
+	}
+	return nil
+}
+
 // checkUnreadableTargets refuses to accept a loss over an unreadable copy, which may be good and cannot be kept in the quarantine.
 func (r *reconciliation) checkUnreadableTargets(runs []plannedRun) error {
 	for _, run := range runs {

@@ -310,7 +310,11 @@ func (p *primary) finishAttempt(op *operation, err error) {
 	if !op.isFlush() {
 		p.startedWriteCount--
 	}
-	p.volume.complete(op, err)
+	if err != nil && !op.isFlush() {
+		p.volume.completeFailedWrite(op, err)
+	} else {
+		p.volume.complete(op, err)
+	}
 	p.startWaiting()
 }
 

@@ -64,6 +64,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 	v.Go(func(t *task.Task) {
 		// A volume that refuses only writes still starts reads, which no later abort would end.
 		isRefused := func() bool { return v.isAborted(op) || v.policy.Refusing && !v.isServing() }
+		mayAwaitReadmission := !faultpoint.IsActive("read-fails-during-readmission")
 		for fetchRetryCount, peerWaitCount := 0, 0; ; {
 			t.WaitUntil(&v.changed, func() bool { return v.isServing() && !v.primary.isRestarting || isRefused() })
 			if isRefused() {
@@ -89,6 +90,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 					continue
 				}
 			}
+			wasSoleAuthority := v.policy.IsSoleAuthority
 			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
 			case op.request.Op != block.OpRead && slices.ContainsFunc(outcome.Reports, isUndecidedReport),
@@ -105,6 +107,9 @@ func (v *Volume) startReadRecovery(op *operation) {
 				t.WaitUntil(&v.changed, func() bool { return v.caller != c || isRefused() })
 			case (outcome.hasFailedFetch || err != nil && outcome.CopiedBlocks > 0) && fetchRetryCount < maxFetchRetryCount:
 				fetchRetryCount++ // After a copy both nodes hold the content, which is readable even if its checksum cannot be stored.
+			case mayAwaitReadmission && wasSoleAuthority && v.comparison.isFinished && v.overlapsOpenRecord(op.readBlocks):
+				mayAwaitReadmission = false // The witness may already list the peer, whose copy then counts in table B.
+				v.pollUntil(t, func() bool { return !v.policy.IsSoleAuthority || v.caller != c || isRefused() })
 			default:
 				v.handleBadRead(op)
 				return

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -135,7 +136,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 			return Outcome{}, err
 		}
 	}
-	if err := r.checkUnreadableTargets(runs); err != nil {
+	if err := cmp.Or(r.checkVolatileCopies(runs), r.checkUnreadableTargets(runs)); err != nil {
 		return Outcome{}, err
 	}
 	if err := r.markUnrecordedChanges(t, runs); err != nil {

@@ -25,8 +25,13 @@ const (
 
 // awaitPeer reports whether the volume serves with a link before peerWaitTimeout has passed or isCancelled returns true.
 func (v *Volume) awaitPeer(t *task.Task, isCancelled func() bool) bool {
-	for deadline := v.Now() + peerWaitTimeout; v.Now() < deadline && !isCancelled(); t.Sleep(leasePollInterval) {
-		if v.caller != nil && v.isServing() {
+	return v.pollUntil(t, func() bool { return isCancelled() || v.caller != nil && v.isServing() }) && !isCancelled()
+}
+
+// pollUntil reports whether predicate holds before peerWaitTimeout has passed.
+func (v *Volume) pollUntil(t *task.Task, predicate func() bool) bool {
+	for deadline := v.Now() + peerWaitTimeout; v.Now() < deadline; t.Sleep(leasePollInterval) {
+		if predicate() {
 			return true
 		}
 	}

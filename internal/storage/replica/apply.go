@@ -72,7 +72,7 @@ func (s *payloadSet) applyEntry(e *entry, offset wal.Offset) {
 	switch {
 	case e.kind == kindPayload:
 		s.insert(e.blocks.First, e.content, e.position, offset)
-	case e.kind == kindRelease, e.kind == kindSettlement && !faultpoint.IsActive("settlement-keeps-payload"):
+	case e.kind == kindRelease, e.kind == kindSettlement && e.flags&flagKeepsPayloads == 0 && !faultpoint.IsActive("settlement-keeps-payload"):
 		s.remove(e.blocks, e.position)
 	}
 }

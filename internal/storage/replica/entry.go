@@ -42,10 +42,12 @@ const (
 	flagBad
 	// flagMissed marks the close of a write that the image has failed. Only 0.5.0 has logged it.
 	flagMissed
+	// flagKeepsPayloads marks a settlement that ends no payload, because the image has failed their write-back.
+	flagKeepsPayloads
 )
 
 var allowedFlags = map[entryKind]entryFlags{
-	kindRecord: flagAdopted, kindClose: flagDirty | flagMissed, kindSettlement: flagDirty | flagBad,
+	kindRecord: flagAdopted, kindClose: flagDirty | flagMissed, kindSettlement: flagDirty | flagBad | flagKeepsPayloads,
 	kindClean: 0, kindAdvance: 0, kindHole: 0, kindDirty: 0, kindFinish: 0, kindOwnSeries: 0, kindSharedSeries: 0,
 	kindAttachment: 0, kindPayload: 0, kindRelease: 0, kindForgetBitmaps: 0, kindStored: 0,
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
@@ -23,7 +24,7 @@ type Copy struct {
 	OpenSum      checksum.Sum
 	// IsAdopted means that the open record is from the peer's log.
 	IsAdopted bool
-	// MayBeVolatile means that the image could not be synced, and that the block has an open record.
+	// MayBeVolatile means that the image could not be synced, and that the block has an open record but no payload.
 	MayBeVolatile                bool
 	IsUnreadable, IsBad, IsDirty bool
 }
@@ -57,7 +58,8 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		for index := part.Blocks.First; index < part.Blocks.End(); index++ {
 			found := &copies[index-blocks.First]
 			found.OpenPosition, found.OpenSum, found.IsAdopted = part.Position, part.GetSum(index), part.isAdopted
-			found.MayBeVolatile = syncErr != nil
+			isLogged := r.Image.payloads.byIndex[index] != nil && !faultpoint.IsActive("logged-block-counts-as-volatile")
+			found.MayBeVolatile = syncErr != nil && !isLogged
 		}
 	}
 	return copies

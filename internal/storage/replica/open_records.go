@@ -122,3 +122,6 @@ func (o *openRecords) list(blocks rangeset.Range) (parts []openRecord) {
 	}
 	return parts
 }
+
+// CountOpenRecords returns the number of records that are neither pending nor closed.
+func (r *Replica) CountOpenRecords() int { return len(r.open.records) }

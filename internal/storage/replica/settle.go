@@ -34,7 +34,11 @@ type Settlement struct {
 // Settle changes the image durably, and then durably ends every record of the blocks up to the position of s.
 // The caller has reserved that position with Reach. No write may change the blocks meanwhile.
 func (r *Replica) Settle(t *task.Task, s Settlement) error {
+	added := entry{kind: kindSettlement, position: s.Position, blocks: s.Blocks, sums: s.Sums}
 	err := r.changeImage(t, &s)
+	if err != nil && s.Change == KeepContent && !faultpoint.IsActive("settlement-needs-write-back") {
+		added.flags, err = flagKeepsPayloads, nil // The log has that content, as it does under a closed record.
+	}
 	if err != nil {
 		err = fmt.Errorf("write %d blocks at block %d: %w", s.Blocks.Count, s.Blocks.First, err)
 	} else {
@@ -45,7 +49,6 @@ func (r *Replica) Settle(t *task.Task, s Settlement) error {
 		r.queueWriteBack(s.Blocks)
 		return err
 	}
-	added := entry{kind: kindSettlement, position: s.Position, blocks: s.Blocks, sums: s.Sums}
 	if s.IsBad {
 		added.flags |= flagBad
 	}
@@ -53,6 +56,7 @@ func (r *Replica) Settle(t *task.Task, s Settlement) error {
 		added.flags |= flagDirty
 	}
 	r.commitEntry(added)
+	r.releaseBlocks(s.Blocks, false)
 	if faultpoint.IsActive("serve-before-settlement-commit") {
 		return nil
 	}
