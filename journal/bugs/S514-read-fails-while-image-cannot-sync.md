@@ -1,6 +1,6 @@
 # S514: a read of an intact block fails while its image cannot be synced
 
-**Found by** the simulator (`TestRandomBackupsBesideOutdatedReplica` with `-min-storage-faults 3`). **State:** open. It was not reproduced on the real programs.
+**Found by** the simulator (`TestRandomBackupsBesideOutdatedReplica` with `-min-storage-faults 3`). **State:** fixed. It was not reproduced on the real programs.
 
 Both seeds have storage faults on both nodes (class 2), so a read may fail. But the oracle's rule 2 requires a read to succeed if the serving node's copy is intact and readable, as it is here. The oracle is unchanged.
 
@@ -30,7 +30,12 @@ This seed passes on d98973c0. No fix is known to explain that.
 
 **Inferred.** The write was replayed from the log, whose payload also satisfies the flushes. The oracle counts the write as closed after a flush, but its record stays open until the image is synced, and `planOpenBlock` postpones a block with `MayBeVolatile`. Nothing is rejected or overwritten on that path. Recovery was not tested.
 
-## Test
+## Fix
 
-`TestExpectedFailureS514` runs the first seed and requires its error. A change of the simulated schedule can require another seed.
-`TestKnownIssuesMatchTheExpectedFailures` counts the simulator's expected failures as well as the scripts.
+| Part | Fix | Test |
+|---|---|---|
+| The first seed | `skipFailedImage` went with the outdated replica. A closed block is read whether or not its image can be synced | `TestRandomFaultsBesideFailedImage` |
+| The second seed | [S992](S992-logged-block-unreadable-on-failed-image.md): a block with a payload is not volatile | `TestSoleNodeServesLoggedWriteThatItsImageFails` |
+| The overwrite | It was real, also without an outdated replica. If neither image could be synced, `--accept-loss` took a postponed block for a lost one, and wrote the damaged copy over the intact one in 9 of 16 runs. It now refuses, and changes nothing | `TestAcceptedLossSparesBlockWhoseImagesCannotBeSynced` |
+
+The block of a failed write still fails its reads while no listed node can sync it, since a power loss could take back what a guest has read.
