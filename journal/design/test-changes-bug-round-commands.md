@@ -6,3 +6,6 @@ Both follow from [L741](../bugs/L741-complete-accepts-outdated-image.md): the co
 |---|---|---|
 | `TestCompletionAfterCrashNeedsNoWitness`, now `TestReplayAfterCrashNeedsNoWitness` | Without the witness, the command writes the payload and succeeds | It writes the payload and fails with the advice `--force`, and then succeeds with that |
 | The campaign's `checkCompletedImages` | The command succeeds on a node that was killed in sync | It may also fail with exactly the error that the log is replayed and the node excluded. A stopped sole node must still succeed |
+
+Since [L1000](../bugs/L1000-old-data-directory-retires-shared-log.md), a stop before table A stores no state, so `TestCleanStopBeforeReplayCausesNoReport` passes even with the fault point `clean-stop-with-incomplete-image`.
+That test stays. The fault point now names the new `TestCleanStopAfterFailedWriteBackCausesNoReport`.

@@ -58,3 +58,17 @@ func TestCleanStopBeforeReplayCausesNoReport(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+// The image fails the write-back of the stop, so it still has the block's previous content.
+func TestCleanStopAfterFailedWriteBackCausesNoReport(t *testing.T) {
+	runPayloadScenario(t, func(c *scenario) {
+		c.logColdBlock(3)
+		disk := c.Hosts[c.secondary].Disk
+		previous := bytes.Clone(disk.GetDurableBlock(coldPath, 3))
+		disk.Faults = world.DiskFaults{PathSuffix: coldPath, WriteErrorRate: 1}
+		requireErrorText(c.runStop(c.secondary), "volume complete")
+		disk.SetBlock(coldPath, 3, previous) // A failed write may or may not have an effect.
+		disk.Faults = world.DiskFaults{}
+		c.requireRecovery()
+	})
+}
