@@ -37,9 +37,11 @@ func (p *pair) getSyncedStatus(ctx context.Context) (primary admin.Status, err e
 	if secondary.Role == admin.Primary {
 		primary, secondary = secondary, primary
 	}
+	// Continuous verify may report that fault before the checkers have met it, and no repair can succeed.
+	hasPlantedFault := p.options.secondaryDiskFault.Kind != ""
 	if primary.State == admin.InSync && secondary.State == admin.InSync && primary.Term == secondary.Term &&
 		primary.Role == admin.Primary && secondary.Role == admin.Secondary && primary.Serving && !secondary.Serving &&
-		primary.WouldTakeOver && primary.WitnessReachable && secondary.WitnessReachable {
+		(primary.WouldTakeOver || hasPlantedFault) && primary.WitnessReachable && secondary.WitnessReachable {
 		return primary, nil
 	}
 	for _, status := range statuses {
