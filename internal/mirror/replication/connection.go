@@ -235,7 +235,7 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 	defer v.endActivity()
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
 	batch, runCount := new(rangeset.Set), 0
-	for run := range v.comparison.compared.Clone().Runs(v.GetBlocks()) {
+	for run := range v.comparison.compared.Clone().MergeRuns(v.GetBlocks(), v.Replica.GetSets().Dirty, maxMergedRunCount) {
 		batch.Add(run)
 		if runCount++; runCount%maxSavedRunCount == 0 {
 			if err := v.saveCompared(t, c, batch); err != nil {
@@ -247,8 +247,9 @@ func (v *Volume) SaveProgress(t *task.Task) error {
 	return v.saveCompared(t, c, batch)
 }
 
-// maxSavedRunCount bounds the time for which saveCompared occupies the volume's loop.
-const maxSavedRunCount = 2048
+// maxSavedRunCount bounds the time for which saveCompared occupies the volume's loop. It costs a round trip, a log sync
+// and a log entry for each run, so up to maxMergedRunCount runs without a dirty block between them count as one.
+const maxSavedRunCount, maxMergedRunCount = 2048, 16
 
 // saveCompared is SaveProgress for those blocks of compared that still count as compared. It changes compared.
 func (v *Volume) saveCompared(t *task.Task, c *caller, compared *rangeset.Set) error {
@@ -270,7 +271,7 @@ func (v *Volume) saveCompared(t *task.Task, c *caller, compared *rangeset.Set) e
 	compared.RetainSet(&v.comparison.compared) // MarkAllUnsynced may have run meanwhile.
 	v.comparison.compared.RemoveSet(compared)
 	compared.RetainSet(v.Replica.GetSets().Dirty)
-	for run := range compared.Runs(v.GetBlocks()) {
+	for run := range compared.MergeRuns(v.GetBlocks(), v.Replica.GetSets().Dirty, maxMergedRunCount) {
 		v.Replica.ClearDirty(run)
 	}
 	return v.handleDiskError(v.Replica.Advance(t, position))
