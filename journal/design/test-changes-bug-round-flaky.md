@@ -10,3 +10,4 @@
 | `TestCampaignFindsADiskThatLosesWrites` | Its pair has a `takeover_timeout` of 2 minutes | It plants a fault in the secondary, and expects the rule that this breaks. No other campaign test changes |
 | `TestBlankReplacementNode` | It waits until the pair is in sync before each kill | It expects a report of every block, which a resync would take for missed writes |
 | The campaign's `switchOver` | It waits until the pair is in sync. It is repeated only if it was refused before its start, and the pair has left the sync or its term | A busy machine excludes a node after 500 ms, and the refusal is then right. The campaign's other commands already did this, after any error |
+| `TestCampaignFindsADiskThatLosesWrites` | Its waits for an in-sync pair accept a status with problems | The product's continuous verify can report the planted fault first, and that problem never ends. The checkers must still find the same violation |
