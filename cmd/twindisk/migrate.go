@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,12 @@ func newVMsMigrateCommand() *cobra.Command {
 		}
 		results := migrateVMs(cmd, node, status, slices.Compact(slices.Sorted(slices.Values(names))))
 		stayedErr := reportStayedVMs(cmd, results)
+		if *selectsAll { // This server may be shut down next.
+			if status, err = node.readStatus(cmd.Context()); err == nil {
+				err = keepVMsOff(cmd, node, status, status.Node)
+			}
+			stayedErr = cmp.Or(stayedErr, err)
+		}
 		if err = printResult(cmd, replaceNil(results), "Migrated %d of %d VMs.", len(results)-len(listStayedVMs(results)), len(results)); err != nil {
 			return err
 		}

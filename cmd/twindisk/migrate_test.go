@@ -41,3 +41,18 @@ func TestFailedMigrationSaysWhereTheVMRuns(t *testing.T) {
 		require.Regexp(t, test.expected, output.String())
 	}
 }
+
+func TestMigrationOfAllVMsKeepsThoseOfThisNodeOff(t *testing.T) {
+	service := &rpctest.Service{}
+	service.Status = admin.Status{Node: block.NodeB, HasPerVMHooks: true, VMs: []admin.VMStatus{
+		{Name: "mail", State: admin.VMSaved, Node: new(block.NodeB)}, {Name: "remote", State: admin.VMOff, Node: new(block.NodeA)},
+		{Name: "web", State: admin.VMOff, Node: new(block.NodeB)},
+	}}
+	root := newRootCommand()
+	root.SetOut(t.Output())
+	root.SetErr(t.Output())
+	require.Zero(t, executeCommand(t.Context(), root, []string{"vms", "migrate", "--all", "--config", startFakeNode(t, service)}))
+	calls := strings.Join(service.ListCalls(), "\n")
+	require.Regexp(t, `(?s)stop mail.*stop web`, calls)
+	require.NotContains(t, calls, "remote")
+}

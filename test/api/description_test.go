@@ -177,5 +177,6 @@ func TestServerFollowsTheDescription(t *testing.T) {
 
 	require.ElementsMatch(t, slices.Collect(maps.Keys(d.Paths)), slices.Collect(maps.Keys(calledPaths)), "each method needs a request in this test")
 	require.Equal(t, "unknown-method", call(pki.OperatorRole, "/v1/missing", "{}"))
+	require.Equal(t, "invalid-request", call(pki.OperatorRole, "/v1/switchover", `{"mode": "restart_vms"}`))
 	require.Equal(t, "invalid-request", call(pki.OperatorRole, "/v1/delete-volume", `{"volume": "web"}`))
 }

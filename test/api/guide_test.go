@@ -30,17 +30,17 @@ func (f fixture) killVM(node block.NodeID) {
 }
 
 // startFixtureWithTemplate gives each node a vm_directory of its own, with the template small.args.
-func startFixtureWithTemplate(t *testing.T) fixture {
+func startFixtureWithTemplate(t *testing.T, configure ...func(*config.Node)) fixture {
 	hookPath, err := filepath.Abs("../../packaging/hooks/qemu-vms")
 	require.NoError(t, err)
 	directory := t.TempDir()
-	f := startFixture(t, cluster.Options{}, func(node *config.Node) {
+	f := startFixture(t, cluster.Options{}, append(configure, func(node *config.Node) {
 		node.VMDirectory = filepath.Join(directory, node.Node.String())
 		require.NoError(t, os.MkdirAll(node.VMDirectory+"/templates", 0o700))
 		require.NoError(t, os.WriteFile(node.VMDirectory+"/templates/small.args", []byte(strings.ReplaceAll(vmArguments, " ", "\n")), 0o600))
 		hook := []string{"env", "TWINDISK_SHUTDOWN_TIMEOUT=0", "bash", hookPath, node.VMDirectory}
 		node.OnPromote, node.OnDemote, node.OnCheck = hook, hook, hook
-	})
+	})...)
 	t.Cleanup(func() {
 		if t.Failed() {
 			f.LogState()

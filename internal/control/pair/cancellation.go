@@ -61,7 +61,7 @@ func (p *Pair) awaitServingUnlessCancelled(t *task.Task, operation admin.Operati
 func (p *Pair) forwardSwitchover(t *task.Task, s *session, mode admin.SwitchoverMode, operation admin.Operation) error {
 	defer p.watchCancellation(operation, func() { cancelSwitchoverNotification.Send(s.Connection, peer.Empty{}) })()
 	if _, err := switchoverProcedure.Call(t, s.Connection, mode); s.Err() == nil {
-		return err
+		return addErrorCode(err)
 	}
 	return nil // The handover ends the session before the reply.
 }

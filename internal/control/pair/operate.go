@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -35,8 +36,31 @@ func (p *Pair) awaitServing(t *task.Task) error {
 	return p.awaitServingUnlessCancelled(t, admin.Operation{})
 }
 
+// addErrorCode gives the error of a command that was forwarded the code of the peer's handler, or that of a lost connection.
+func addErrorCode(err error) error {
+	if remote, isRemote := errors.AsType[*peer.RemoteError](err); isRemote {
+		return admin.Errorf(cmp.Or(remote.Code, admin.Failed), "%w", err)
+	} else if err != nil {
+		return admin.Errorf(admin.Unavailable, "%w", err)
+	}
+	return nil
+}
+
+// BecomePrimary is ExchangeRoles unless this node serves. A primary that does not may have been replaced.
+func (p *Pair) BecomePrimary(t *task.Task, mode admin.SwitchoverMode, operation admin.Operation) error {
+	if p.machine.IsPrimary() {
+		if err := p.awaitServingUnlessCancelled(t, operation); p.machine.IsPrimary() {
+			return err
+		}
+	}
+	return p.ExchangeRoles(t, mode, operation)
+}
+
 // ExchangeRoles needs an in-sync pair. No data moves.
 func (p *Pair) ExchangeRoles(t *task.Task, mode admin.SwitchoverMode, operation admin.Operation) error {
+	if mode != admin.KeepVMsIfPossible && mode != admin.RoleOnly && mode != admin.RestartVMs {
+		return admin.Errorf(admin.InvalidRequest, "the mode is %.40q, expected %q, %q or none", mode, admin.RoleOnly, admin.RestartVMs)
+	}
 	if p.describeClients().FollowRole {
 		if mode == admin.RoleOnly {
 			return fmt.Errorf("the hooks of node %s move its VMs with the role, so --role-only is not possible: "+

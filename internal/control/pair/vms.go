@@ -1,7 +1,6 @@
 package pair
 
 import (
-	"errors"
 	"slices"
 
 	"twindisk/internal/base/task"
@@ -35,7 +34,7 @@ func (p *Pair) HandleVMCommands(handler func(admin.VMCommand) (output string, er
 }
 
 // ErrPeerNotConnected means that a command was not sent.
-var ErrPeerNotConnected = errors.New("the other node is not connected")
+var ErrPeerNotConnected = admin.Errorf(admin.Unavailable, "the other node is not connected")
 
 // RunVMCommandOnPeer returns the output of the peer's handler.
 func (p *Pair) RunVMCommandOnPeer(t *task.Task, command admin.VMCommand) (string, error) {
@@ -47,7 +46,7 @@ func (p *Pair) RunVMCommandOnPeer(t *task.Task, command admin.VMCommand) (string
 	if err == nil {
 		s.peerHost = &reply.Host
 	}
-	return reply.Output, err
+	return reply.Output, addErrorCode(err)
 }
 
 // GetVolumeID returns 0 if the catalog has no volume called name.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/platform/transport"
 )
@@ -43,6 +44,8 @@ type envelope struct {
 	Name  string          `json:"name,omitzero"`
 	Body  json.RawMessage `json:"body,omitzero"`
 	Error string          `json:"error,omitzero"`
+	// Code classifies Error, unless it is empty.
+	Code admin.ErrorCode `json:"code,omitzero"`
 	// Transfer, unless it is 0, identifies the earlier parts that replace Body.
 	Transfer uint64 `json:"transfer,omitzero"`
 }

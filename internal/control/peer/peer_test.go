@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 	"twindisk/internal/control/membership"
 	"twindisk/internal/control/peer"
 	"twindisk/internal/platform/transport"
@@ -43,7 +44,7 @@ func runConnected(t *testing.T, scenario func(f *fixture)) {
 			return delay, err
 		})
 		failProcedure.Handle(registry, func(_ *task.Task, _ *peer.Connection, text string) (peer.Empty, error) {
-			return peer.Empty{}, errors.New(text)
+			return peer.Empty{}, admin.Errorf(admin.NoSpace, "%s", text)
 		})
 		numberNotification.Handle(registry, func(_ *peer.Connection, number int) { f.numbers = append(f.numbers, number) })
 		f.primary, f.secondary = peertest.Connect(t, f.World, &peer.Registry{}, registry)
@@ -87,7 +88,7 @@ func TestFailedCallsLeaveTheConnectionOpen(t *testing.T) {
 		f.primary.RunTask(t, func(caller *task.Task) {
 			c := f.primary.Connection()
 			_, err := failProcedure.Call(caller, c, "no space")
-			require.Equal(t, &peer.RemoteError{Node: block.NodeB, Message: "no space"}, err)
+			require.Equal(t, &peer.RemoteError{Node: block.NodeB, Message: "no space", Code: admin.NoSpace}, err)
 			_, err = peer.Procedure[int, int]{Name: "absent"}.Call(caller, c, 1)
 			require.EqualError(t, err, `node b: unknown procedure "absent"`)
 			_, err = peer.Procedure[string, int]{Name: "sleep"}.Call(caller, c, "text")

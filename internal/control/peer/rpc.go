@@ -5,6 +5,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/control/admin"
 )
 
 // Empty is the request or the reply of a procedure that has none.
@@ -14,6 +15,8 @@ type Empty struct{}
 type RemoteError struct {
 	Node    block.NodeID
 	Message string
+	// Code is empty if the handler's error had none.
+	Code admin.ErrorCode
 }
 
 func (e *RemoteError) Error() string { return fmt.Sprintf("node %s: %s", e.Node, e.Message) }
@@ -132,7 +135,7 @@ func (c *Connection) call(t *task.Task, name string, request body) (body, error)
 		return nil, err
 	}
 	if call.reply.Error != "" {
-		return nil, &RemoteError{Node: c.options.Self.Peer(), Message: call.reply.Error}
+		return nil, &RemoteError{Node: c.options.Self.Peer(), Message: call.reply.Error, Code: call.reply.Code}
 	}
 	return c.takeBody(call.reply), nil
 }
@@ -153,6 +156,9 @@ func (c *Connection) handleRequest(t *task.Task, request *envelope) {
 	_ = c.WaitUntil(t, &c.notified, func() bool { return c.notifications.Len() == 0 })
 	if err != nil {
 		reply.Error = err.Error()
+	}
+	if code, hasCode := admin.GetErrorCode(err); hasCode {
+		reply.Code = code
 	}
 	c.send(&message{Reply: reply})
 	c.options.Owner.HandleBatchEnd()

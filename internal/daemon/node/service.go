@@ -128,18 +128,13 @@ func (s *service) listMethods() admin.Service {
 		SetResyncMinRate: bindCommand(s, func(_ *task.Task, rate int64, _ admin.Operation) error {
 			return p.SetResyncMinRate(rate)
 		}),
-		DefineVM:     s.DefineVM,
-		UndefineVM:   s.UndefineVM,
-		StartVM:      s.StartVM,
-		RunVMCommand: s.RunVMCommand,
-		ExpectVMStop: s.ExpectVMStop,
-		Switchover:   bindCommand(s, p.ExchangeRoles),
-		BecomePrimary: bindCommand(s, func(t *task.Task, mode admin.SwitchoverMode, operation admin.Operation) error {
-			if p.GetStatus().Role == admin.Primary {
-				return nil
-			}
-			return p.ExchangeRoles(t, mode, operation)
-		}),
+		DefineVM:           s.DefineVM,
+		UndefineVM:         s.UndefineVM,
+		StartVM:            s.StartVM,
+		RunVMCommand:       s.RunVMCommand,
+		ExpectVMStop:       s.ExpectVMStop,
+		Switchover:         bindCommand(s, p.ExchangeRoles),
+		BecomePrimary:      bindCommand(s, p.BecomePrimary),
 		Restart:            s.restart,
 		ForcePromote:       func(ctx context.Context) error { return s.runCommand(ctx, nil, p.ForcePromote) },
 		DiscardLocalWrites: s.bindAction(p.DiscardLocalWrites),

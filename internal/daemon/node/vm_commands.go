@@ -112,8 +112,10 @@ func (m *vmManager) callPeer(ctx context.Context, action admin.VMAction, name st
 			return output, err
 		}
 		reply, err := m.tokens.endpoint.Call(t, token.Call{Op: token.RunCommand, Command: command})
-		if reply.Failure != "" {
-			err = errors.New(reply.Failure)
+		if err != nil {
+			err = admin.Errorf(admin.Unavailable, "%w", err)
+		} else if reply.Failure != "" {
+			err = admin.Errorf(reply.FailureCode, "%s", reply.Failure)
 		}
 		return reply.Output, err
 	})
@@ -123,6 +125,14 @@ func (m *vmManager) callPeer(ctx context.Context, action admin.VMAction, name st
 // It runs on the control loop.
 func (m *vmManager) isForwarding() bool {
 	return !m.tokens.endpoint.IsPrimary() && m.tokens.registry.HasLease()
+}
+
+// mayAbsentPeerRunVM covers a primary that has yet to learn its peer's VMs, whose status shows no process for them.
+func (m *vmManager) mayAbsentPeerRunVM(status admin.Status, name string) (mayRun bool) {
+	if status.Role == admin.Primary && !status.PeerConnected {
+		m.tokens.call(func(*task.Task) { mayRun = m.tokens.endpoint.MayPeerRunVM(name) })
+	}
+	return mayRun
 }
 
 func (m *vmManager) handlePeerCommand(command admin.VMCommand) (string, error) {
@@ -276,7 +286,7 @@ func (s *service) stopVM(ctx context.Context, name string) (string, error) {
 	}
 	// A migration may be under way, so both nodes stop it.
 	output, err := s.RunVMCommand(ctx, admin.VMCommand{Action: shutDownVM, Name: name})
-	if err == nil && (status.PeerConnected || vm.State.HasProcess() && *vm.Node != status.Node) {
+	if err == nil && (status.PeerConnected || vm.State.HasProcess() && *vm.Node != status.Node || m.mayAbsentPeerRunVM(status, name)) {
 		var peerOutput string
 		peerOutput, err = m.callPeer(ctx, shutDownVM, name)
 		output += peerOutput

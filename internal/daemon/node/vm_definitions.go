@@ -55,6 +55,8 @@ func (s *service) changeDefinition(ctx context.Context, name string, definition 
 		return admin.Errorf(admin.AlreadyExists, "VM %s was not created by `twindisk vms define`: remove its file on both nodes first", name)
 	case definition == nil && vm.State.HasProcess():
 		return admin.Errorf(admin.InUse, "VM %s is %s: run `twindisk vms stop` for it first", name, vm.State)
+	case definition == nil && s.vms.mayAbsentPeerRunVM(status, name):
+		return admin.Errorf(admin.Unavailable, "VM %s may run on the other node, which is not connected: repeat the command after takeover_timeout", name)
 	case definition != nil:
 		if definition.Volumes, err = qualifyVolumes(definition.Volumes, status.Volumes); err != nil {
 			return err

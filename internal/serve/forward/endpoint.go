@@ -186,6 +186,9 @@ func (e *Endpoint) Announce(announcement any) error {
 // CheckUnusedByPeer is that of token.Arbiter.
 func (e *Endpoint) CheckUnusedByPeer(id uint64) error { return e.arbiter.CheckUnusedByPeer(id) }
 
+// MayPeerRunVM is that of token.Arbiter.
+func (e *Endpoint) MayPeerRunVM(name string) bool { return e.arbiter.MayPeerRunVM(name) }
+
 // Unexport fails all further calls and requests for the volume with id, until SetExports lists it again.
 func (e *Endpoint) Unexport(id uint64) { e.arbiter.RemoveVolume(id) }
 

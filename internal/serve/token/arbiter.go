@@ -146,6 +146,13 @@ func (a *Arbiter) CheckUnusedByPeer(id uint64) error {
 	}
 }
 
+// MayPeerRunVM is false only if the other node has reported no attachment of the VM called name during this
+// promotion, or has been silent for TakeoverTimeout.
+func (a *Arbiter) MayPeerRunVM(name string) bool {
+	report := &a.reports[a.options.Self.Peer()]
+	return report.grantsByVolume == nil || slices.ContainsFunc(report.Grants, func(grant ReportedGrant) bool { return grant.VMName == name })
+}
+
 func (a *Arbiter) doClientsFollowRole() bool {
 	return a.options.DoClientsFollowRole != nil && a.options.DoClientsFollowRole()
 }
@@ -197,6 +204,7 @@ func (a *Arbiter) runCommand(t *task.Task, command admin.VMCommand) (reply Reply
 		return err
 	}); err != nil {
 		reply.Failure = err.Error()
+		reply.FailureCode, _ = admin.GetErrorCode(err)
 	}
 	return reply
 }

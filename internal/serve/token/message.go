@@ -101,9 +101,10 @@ type Reply struct {
 	Refusal *Refusal `json:"refusal,omitzero"`
 	Grants  []Grant  `json:"grants,omitzero"`
 
-	// Output and Failure answer RunCommand.
-	Output  string `json:"output,omitzero"`
-	Failure string `json:"failure,omitzero"`
+	// Output, Failure and FailureCode answer RunCommand.
+	Output      string          `json:"output,omitzero"`
+	Failure     string          `json:"failure,omitzero"`
+	FailureCode admin.ErrorCode `json:"failure_code,omitzero"`
 
 	// The remaining fields answer a Heartbeat.
 
