@@ -24,3 +24,5 @@ That would fail `status --check` for a whole image check. `IN_MODIFY` and the ch
 **Tests.** `TestSamplesOutlastRewritesOfOtherBlocks`. The expected failure is `L194-rollback-beside-larger-hot-set.py`.
 
 **Reclassified,** and the probe is deleted with [the other samples](../design/image-identity.md). No read returns the old content, the peer keeps the data, and verify repairs it within one cycle. Until then a failover fails the reads of those blocks, as for any damage that no scan has reached. Tests: `TestRollbackUnderRunningNodeIsRepairedWithinOneCycle`, `TestRollbackThatNoScanHasReachedFailsReadsAfterFailover`.
+
+**Open.** [The probe is back](L66-rollback-under-running-daemon.md), but a guest that rewrites all sampled blocks still hides a rollback.

@@ -1,6 +1,6 @@
 # L271: A repair overwrites the last intact copy after restores on both nodes
 
-**Found by** the random simulation, in 3,840 seeds with `-min-storage-faults 3` on 097ac22f. **State:** closed. It is class 3, and the oracle was wrong.
+**Found by** the random simulation, in 3,840 seeds with `-min-storage-faults 3` on 097ac22f. **State:** see the last paragraph.
 
 ## Seed 910011129
 
@@ -29,3 +29,5 @@ The history "A write that no log knows is kept when the peer's record passes dam
 
 S270 noted that a FUA write left its record open for 10 ms. Damage to both copies then passed as a tear, and a lost write on both as an interrupted one, although the guest had asked for a flush's promise.
 A FUA write is now a write and a flush. The fault point is `fua-without-flush`.
+
+**Open.** The oracle now accepts this history, but an acknowledged write still ends only in the quarantine. It has the cause of [K11](K11-wrong-bytes-served-as-unverified.md).

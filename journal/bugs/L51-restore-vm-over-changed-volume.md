@@ -1,6 +1,6 @@
 # L51: restore vm over changed volume
 
-**Found by** a model that tested the manual's limits. **State:** fixed in 0.5.0.
+**Found by** a model that tested the manual's limits. **State:** see the last paragraph.
 
 **How it showed.** A saved VM that was restored after another VM had written its volume overwrote those writes.
 
@@ -41,3 +41,5 @@ A save sends the flush and the `NBD_CMD_DISC` of any exit, NBD has no state that
 
 Twelve variants of L151, L242, S174 and S175 passed. Three more admitted a stale save, and are fixed: a visible QEMU with a URI, `loadvm` without the object, and `allow-restore` for only one of two volumes.
 The first fix for `loadvm` judged each queue alone, and passed one that continued beside one at 0.
+
+**Open** for those two cases, since a policy could end them: a URI of `volume attach` could end with its client's orderly close, and a hidden hypervisor without the object could be refused. Neither was tried.

@@ -1,6 +1,6 @@
 # L55: repair with full quarantine
 
-**Found by** a model that tested the manual's limits. **State:** fixed.
+**Found by** a model that tested the manual's limits. **State:** see the last paragraph.
 
 **How it showed.** With the quarantine full or unwritable, an automatic repair destroyed flushed writes that no checksum explained, and reported `repaired`.
 
@@ -23,3 +23,5 @@ The state file then grows by at most the size of the payloads for each replay.
 
 **Back in 0.5.0, as an assumption.** No repair waits for the quarantine any more ([S100](S100-large-restore-stops-at-quarantine.md)). This history restores a node's metadata and the witness to one instant, which is in class 3 of the [fault model](../../docs/reference/guarantees.md).
 The script again loses the 65 MiB that the quarantine cannot keep. They are reported, with a warning. If the witness is not restored, it exposes the metadata, and nothing is overwritten: `TestRestoredMetadataOfSoleNodeLeavesLaterWrite`.
+
+**Open,** by the verdict of an audit by a model that wrote none of the code. The image holds the later writes, and 0.4.0 kept them, so the loss is no necessary assumption. A repair could wait for room, or for one command.

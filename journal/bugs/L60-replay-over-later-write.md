@@ -44,3 +44,5 @@ A power loss during or before the write-back leaves the same bytes on the disk a
 **Rule:** [a sole node logs no payloads](../design/sole-node-without-payloads.md), and closes a write before it acknowledges it. **Test:** `TestRestoredMetadataOfSoleNodeLeavesLaterWrite` in the simulator. The bug stays open for the one replay of a log that 0.3.0 or 0.4.0 has left in a crash, and its script now shows that.
 
 **Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) refuses a crashed directory, so this version replays no payload of an earlier one. A sole node logs none. `TestLoggedPayloadOfFormat4IsNeverReplayed` in test/upgrade has the history, and `TestRestoredMetadataOfSoleNodeLeavesLaterWrite` in test/recovery has it for format 5. The previous program, which the service runs for a crashed directory, still has this bug.
+
+**Open** in format 5 too, as an audit by a model found. The metadata is backed up in sync with a pending payload. The node then serves alone and loses power, its metadata is restored, and the witness is emptied. An ordinary start replays the old payload over the later write, which is then only in the quarantine.

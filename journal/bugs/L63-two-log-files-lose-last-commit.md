@@ -21,3 +21,5 @@ A secondary reported `in-sync` before it had stored its readmission, and after a
 The old version is then served. The flushed bytes are reported, and kept in the quarantine. That is class 3 of the [fault model](../../docs/reference/guarantees.md). `TestFlushedWriteIsKeptAfterRollbackOfBothLogs` replaces the test above, and requires only that trace.
 
 A model that wrote none of the code has confirmed class 3: a lost end of the log beside a restored peer leaves the same state as a power loss before the write beside damage to the image.
+
+**Open,** by the verdict of a later audit, also by a model. The two states are equal only because a node in sync writes one log file. 0.4.0 wrote two, and served the write.

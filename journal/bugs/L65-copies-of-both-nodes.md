@@ -1,6 +1,6 @@
 # Copies of both nodes displaced the running pair, or served beside it
 
-**Found by** a model that tested the manual's limits. **State:** fixed for copies at other addresses.
+**Found by** a model that tested the manual's limits. **State:** see the last paragraph.
 
 **How it showed.** Block-level copies of both nodes of an in-sync pair booted beside the originals, and confirmed the record at the witness. If the originals could not reach the witness, both pairs served. Afterwards all four stopped.
 
@@ -27,3 +27,5 @@ It would leave copies in a cloned network, and help only while the originals hav
 **Closed in 0.5.0,** except for a stated assumption. The record holds both servers' hardware IDs and addresses, and [a pair in which both have changed waits for `confirm-pair`](../design/witness-rules.md#copies-of-both-nodes), also after a clean stop. The script above then exits with 0.
 Tests: `TestCopiesOfBothNodesWaitForAnOperator` and `TestPairOnOtherServersWaitsForConfirmation`.
 Copies of which one has its original's hardware ID and address leave the same state everywhere as a power loss of both servers, of which the other was replaced. That must recover by itself.
+
+**Open** for that remainder. Waiting for the originals' status at the witness, and refusing an unknown hardware ID, would narrow it.

@@ -14,3 +14,5 @@ A warning names the first unreadable block. The earlier meaning is `would_take_o
 **Tests.** `TestFailoverIsUnsafeWhileSecondaryIsUnchecked` and `TestFailoverIsUnsafeWhileSecondaryLacksDeferredWrite`.
 
 **Later finds.** A tester of this fix found L115, which is fixed.
+
+**Open** for the deferred write. The state is `in-sync` although the secondary lacks it, so promise 1 does not hold. After a failover, reads of that block fail until the peer returns with a readable copy. Only `can_fail_over` and `status --check` warn of it.

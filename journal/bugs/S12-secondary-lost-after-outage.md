@@ -26,3 +26,5 @@ But a rebooted node may not exclude its peer until the resync of the open record
 `TestPairRecoversWhenSecondaryDiesAgainAfterOutage` in test/recovery shows that it serves alone after that resync, and that no write is lost in either case.
 
 **Closed as a stated wait,** and not fixed. The rebooted primary is in the state that it would have if the peer had never returned, and the table above shows why it cannot choose. [The guarantees](../../docs/reference/guarantees.md) list the wait. The script is removed.
+
+**Open.** A stated wait is not a fix.

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// knownIssuePattern matches the start of a known issue in docs/known-issues.md, with its ID and its file in the journal.
-var knownIssuePattern = regexp.MustCompile(`(?m)^\| \[([A-Z]\d+)\]\(\.\./(journal/[^)]+)\)`)
+// knownIssuePattern matches a known issue's link in README.md, with its ID and its file in the journal.
+var knownIssuePattern = regexp.MustCompile(`\[([A-Z]\d+)\]\((journal/[^)]+)\)`)
 
 func listKnownIssues(t *testing.T, section string) (ids []string) {
 	for _, match := range knownIssuePattern.FindAllStringSubmatch(section, -1) {
@@ -23,15 +23,16 @@ func listKnownIssues(t *testing.T, section string) (ids []string) {
 }
 
 func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+	readme, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
-	shown, suspected, _ := strings.Cut(string(page), "## Suspected")
-	listKnownIssues(t, suspected)
+	tested, untested, hasHeading := strings.Cut(string(readme), "\n### Without a test\n")
+	require.True(t, hasHeading)
+	listKnownIssues(t, untested)
 	var ids, scripts []string
 	for _, failure := range listExpectedFailures(t) {
 		ids, scripts = append(ids, failure.getID()), append(scripts, filepath.Join("scripts", failure.command[0]))
 	}
-	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(ids))), listKnownIssues(t, shown))
+	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(ids))), listKnownIssues(t, tested))
 	files, err := filepath.Glob("scripts/*.py")
 	require.NoError(t, err)
 	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(scripts))), files)
