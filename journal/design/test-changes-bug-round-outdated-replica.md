@@ -17,3 +17,4 @@ No reader other than their author has checked these yet. [The decision](no-outda
 | The expected failures S514 and S515 | Deleted: their seeds need an outdated replica |
 | The recovery model | A failed image excludes its node. Five rules of the mechanism are gone, and the counterexample of `LogExposesDefect` is now an undecided block beside a replaced image |
 | `TestRandomImageFailures` | 2,000 seeds instead of 60, with lasting faults, wide writes to holes, slow checkpoints, and a failover before verify |
+| `TestRandomLossOfMetadataOnBothNodes`, and the operator's check of kept images | They forbade any change of an image whose volume the pair has lost. In seed 33 a rejoin rightly completed one with the flushed payloads of its own log. Each block must now be unchanged, or equal that payload |

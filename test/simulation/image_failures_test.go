@@ -506,3 +506,31 @@ func TestPrimaryWithHungImageNeverExcludesItsPeer(t *testing.T) {
 		})
 	}
 }
+
+// The guest's writes keep failing on the sole node, also on blocks that its peer lacks, while that peer is resynced.
+func TestFailingWritesDoNotDelayReadmission(t *testing.T) {
+	for _, name := range []string{"write errors", "full"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				const firstIndex, blockCount = 2 * areaBlocks, 256
+				c.isIdle = true
+				c.excludeSecondary()
+				requireNoError(c.writeBlocks(c.primary, failedVolume, firstIndex, 16))
+				c.setImageFaults(c.primary, imageFailures[name])
+				c.start(c.secondary)
+				for deadline := c.Now() + 5*time.Second; c.record.Primary == c.primary; c.RunFor(200 * time.Microsecond) {
+					require(c.Now() < deadline, "the peer has not taken over: %q", c.getStatus(c.primary).Problems)
+					if c.getStatus(c.primary).PoolUsedBytes < 16*block.Size {
+						c.submitWrite(firstIndex+c.Random.Int64N(blockCount), func(error) {})
+					}
+				}
+				c.awaitSoleServer(c.secondary, time.Second)
+				for index := int64(firstIndex); index < firstIndex+blockCount; index += 16 {
+					c.requireReadable(failedVolume, index*block.Size, 16*block.Size)
+				}
+				c.requireRecovery(divergence.Unverified)
+				c.requireIdentical(failedVolume, firstIndex, blockCount)
+			})
+		})
+	}
+}

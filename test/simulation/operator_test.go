@@ -148,13 +148,14 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 	for _, name := range r.keptVolumes {
 		require(r.oracle.nodes[id].hasLostMetadata() || r.oracle.nodes[id].hasLostImage, "node %s does not serve volume %s, although it has kept its metadata", id, name)
 	}
-	expected := r.readKeptBlocks(id.Peer())
+	expected, payloads := r.readKeptBlocks(id.Peer()), r.listKeptPayloads(id.Peer())
 	r.rejoinDivergedNode(id.Peer())
 	isInSync := r.runUntilInSync(operatorDelay)
 	if len(r.keptVolumes) > 0 {
 		require(isInSync, "the pair is not in sync without the volumes %v: %q", r.keptVolumes, r.getStatus(id).Problems)
 		for index, content := range r.readKeptBlocks(id.Peer()) {
-			require(bytes.Equal(content, expected[index]), "the rejoin has changed an image of %v, which node %s lacks", r.keptVolumes, id)
+			isCompleted := payloads[index] != nil && bytes.Equal(content, payloads[index])
+			require(bytes.Equal(content, expected[index]) || isCompleted, "the rejoin has changed an image of %v, which node %s lacks", r.keptVolumes, id)
 		}
 	}
 }
@@ -168,6 +169,16 @@ func (r *checkedRun) readKeptBlocks(id block.NodeID) (contents [][]byte) {
 		}
 	}
 	return contents
+}
+
+// listKeptPayloads is readKeptBlocks for the writes in the log of id, with which a rejoin completes the images. Other blocks are nil.
+func (r *checkedRun) listKeptPayloads(id block.NodeID) (payloads [][]byte) {
+	for _, name := range r.keptVolumes {
+		for _, b := range r.oracle.blocks[name] {
+			payloads = append(payloads, bytes.Clone(r.getPayload(id, name, b.index)))
+		}
+	}
+	return payloads
 }
 
 // requireRemainingVolumes ends a run with keptVolumes. The guests check each read of the other volumes.

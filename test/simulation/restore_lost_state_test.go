@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -254,16 +255,22 @@ func TestRandomLossOfMetadataOnBothNodes(t *testing.T) {
 		if s.DrawBool(0.3) {
 			r.Witness.Wipe()
 		}
-		readImages := func() (content []byte) {
-			for b := range r.oracle.iterateBlocks() {
-				content = append(append(content, r.oracle.getCopy(nodeA, b)...), r.oracle.getCopy(nodeB, b)...)
+		// A rejoin may complete an image with the writes in its own node's log.
+		permitted := map[*copyState][2][]byte{}
+		for b := range r.oracle.iterateBlocks() {
+			for _, id := range bothNodes {
+				permitted[&b.copies[id]] = [2][]byte{bytes.Clone(r.oracle.getCopy(id, b)), bytes.Clone(r.getPayload(id, b.volume, b.index))}
 			}
-			return content
 		}
-		images := readImages()
 		r.recoverPair()
 		if len(r.getStatus(r.record.Primary).Volumes) == 0 {
-			require(slices.Equal(readImages(), images), "an image has changed, although neither node lists its volume")
+			for b := range r.oracle.iterateBlocks() {
+				for _, id := range bothNodes {
+					content, earlier := r.oracle.getCopy(id, b), permitted[&b.copies[id]]
+					require(bytes.Equal(content, earlier[0]) || earlier[1] != nil && bytes.Equal(content, earlier[1]),
+						"block %d of %s has changed on node %s, although neither node lists its volume", b.index, b.volume, id)
+				}
+			}
 			return
 		}
 		r.requireCorrectOutcome()

@@ -284,10 +284,19 @@ func (p *primary) resolveFailure(op *operation) {
 
 // abandonRecord schedules the decision about the blocks of op, since either node may hold the write or a part of it.
 func (v *Volume) abandonRecord(op *operation) {
-	if v.caller != nil {
-		v.comparison.unsynced.Add(op.header.Blocks)
+	c, isOfLink := &v.comparison, v.caller != nil && !v.primary.isRestarting
+	hasPeerRecord := isOfLink && op.isMirrored && (op.call.status == wire.StatusOK || isImageFailure(convertStatus(op.call.status)))
+	switch {
+	case hasPeerRecord && !c.isFinished && !faultpoint.IsActive("failed-writes-prolong-resync"):
+		// Either node can decide the blocks that were equal before. Otherwise a guest's failing writes would keep the resync from ending.
+		c.deferred.Add(op.header.Blocks)
+		for run := range c.unsynced.Runs(op.header.Blocks) {
+			c.deferred.Remove(run)
+		}
+	case v.caller != nil:
+		c.unsynced.Add(op.header.Blocks)
 	}
-	if v.caller != nil && !v.primary.isRestarting { // It precedes the ClosedPosition that passes the record.
+	if isOfLink { // It precedes the ClosedPosition that passes the record.
 		v.caller.notify(wire.Header{Type: wire.Abandon, Position: op.header.Position})
 	}
 	v.Replica.Abandon(op.header.Position)
