@@ -90,8 +90,9 @@ func (p *Pair) tickRoleReturn(now time.Duration) {
 		return
 	}
 	own := p.describeClients()
-	r.isAwaited = !p.machine.IsPrimary() && !own.FollowRole && own.VMCount > 0
-	isDue := r.isAwaited && now >= max(p.roleReturn.inSyncAt+r.delay, p.roleReturn.retryAt) && own.VMCount > other.VMCount && !other.HasSnapshot
+	hasWaited := now >= p.roleReturn.inSyncAt+r.delay
+	r.isAwaited = !p.machine.IsPrimary() && !own.FollowRole && own.VMCount > 0 && (!hasWaited || own.VMCount > other.VMCount)
+	isDue := r.isAwaited && hasWaited && now >= p.roleReturn.retryAt && !other.HasSnapshot
 	if !isDue || p.stopping || !p.GetStatus().CanFailOver {
 		return
 	}

@@ -154,9 +154,9 @@ func (f *frontend) fillStatus(status *admin.Status) {
 			volume.VhostSocket = f.config.VhostSocketPath(volume.QualifiedName)
 		}
 		if server := f.servers[volume.Name]; server != nil {
-			if volume.Serial = server.volume.Serial; server.vhost == nil {
+			if volume.Serial = server.volume.Serial; server.socketErr != nil {
 				status.AddVMProblem(fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
-			} else if server.vhost.HasDeadDisk() {
+			} else if server.vhost != nil && server.vhost.HasDeadDisk() {
 				status.AddVMProblem(fmt.Sprintf("the VM of volume %s has lost its disk, because its QEMU has reconnected without a handshake: stop that process, and start the VM again", volume.Name))
 			}
 		}

@@ -211,6 +211,7 @@ func (f *frontend) newServer(volume export.Description) *volumeServer {
 // createSocketsLocked repeats a failed attempt in the background, for as long as server is exported.
 func (f *frontend) createSocketsLocked(server *volumeServer, logger *slog.Logger) error {
 	err := server.createSockets(f, logger)
+	server.socketErr = err
 	if err != nil {
 		time.AfterFunc(listenRetryInterval, func() {
 			f.mutex.Lock()

@@ -61,7 +61,9 @@ func (c *grantCount) removeGrant() {
 type volumeServer struct {
 	// volume is guarded by the mutex of the frontend.
 	volume export.Description
-	loop   *eventloop.Loop
+	// socketErr is the result of the latest createSockets, and has the same guard.
+	socketErr error
+	loop      *eventloop.Loop
 	volumeName
 	// backend leads from the volume's token.Gate to replica. Both are nil unless this node is the primary.
 	// The frontend's applyMutex guards them.

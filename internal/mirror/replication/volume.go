@@ -294,6 +294,9 @@ func (v *Volume) Drain(t *task.Task) {
 	t.WaitUntil(&v.changed, func() bool { return v.activeCount == 0 })
 }
 
+// IsPaused reports that no new work should start, so that Drain returns.
+func (v *Volume) IsPaused() bool { return v.policy.Paused }
+
 // startActiveTask runs body as a task that Drain waits for.
 func (v *Volume) startActiveTask(body func(t *task.Task)) {
 	v.activeCount++

@@ -23,6 +23,8 @@ const (
 	mapBlocks = 32 << 30 / block.Size
 	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
 	maxScanWeight = 64
+	// pauseCheckInterval is how often a scan of a paused volume checks for the pause's end and for its own cancellation.
+	pauseCheckInterval = 10 * time.Millisecond
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
@@ -273,6 +275,9 @@ func (s *scanner) startWork(t *task.Task, sizeBytes int64, dueAt time.Duration, 
 
 // acquireGrant returns the zero Grant if the scan is cancelled, or has a rate and is too late to yield.
 func (s *scanner) acquireGrant(t *task.Task, sizeBytes int64, dueAt time.Duration) (grant Grant) {
+	for s.volume.IsPaused() && !s.IsCancelled() { // The guests wait until the chunks in flight have ended.
+		t.Sleep(pauseCheckInterval)
+	}
 	shouldGiveUp := func() bool {
 		deferredTime := min(max(s.volume.Now()-dueAt, 0), s.MaxDeferral)
 		s.statistics.DeferredTime.Store(int64(deferredTime))

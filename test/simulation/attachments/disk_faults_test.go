@@ -154,6 +154,27 @@ func TestRoleReturnsAfterADelayThatDoubles(t *testing.T) {
 	})
 }
 
+func TestSlowDiskIsExcludedAgainIfTheRoleHasStayed(t *testing.T) {
+	forEachSeed(t, 6, func(s *simulation) {
+		s.routerPoolSize = 8 << 20
+		s.setUp(true, 2, 2)
+		p := s.findRunning(s.vms[0])
+		s.migrateVM(s.findRunning(s.vms[1])) // Neither node has most of the VMs.
+		s.RunFor(2 * takeoverTimeout)
+		for range 2 {
+			end := s.limitDisk(nodeA, 50*time.Millisecond)
+			s.runWritesUntil(p, 10*diskTimeout, func() bool { return s.isExcluded(nodeA) })
+			require(s.isExcluded(nodeA), "the slow node is not excluded")
+			end()
+			s.nodes[nodeA].process.Crash()
+			s.startNode(nodeA)
+			s.waitUntil("in sync", s.isInSync)
+			s.RunFor(2 * roleReturnDelay)
+			require(s.getPrimary() == nodeB, "the role has returned")
+		}
+	})
+}
+
 func TestRoleStaysAfterASwitchover(t *testing.T) {
 	runWithLargePool(t, func(s *simulation, _ *process) {
 		s.switchOver()
