@@ -7,12 +7,16 @@ That history needed an outdated replica. Another one remained: the node returns,
 
 **Cause.** A growth leaves the added checksums unknown until the zeroing, and any content matches an unknown checksum.
 
-**Fix.** A forced promotion first runs `EraseUninitialized` on each thick volume. It zeroes the visible blocks that have never had a checksum, and that no guest can have written on this node. It makes the others bad: those of a rolled-back or replaced replica, those under a guest's open record, and those whose zeroing fails.
+**Fix.** A forced promotion finds the visible blocks of each thick volume that have never had a checksum, and stores `uninitialized_end`. Each job zeroes those of its blocks first, and fails if it cannot. So a read, a repair and a resync all see zeros.
+Blocks that a guest may have written on this node become bad instead: those of a rolled-back or replaced replica, and those under a guest's open record.
 
-**Rejected.** Only making them bad, since the `repair --accept-loss` that follows would serve the same bytes. Zeroing at the connection, since that is unbounded work under a timeout.
+**Failed.** The first fix zeroed them during the promotion, and made them bad if that failed. A model that wrote none of the code kept the device read-only until after the promotion, as the original script does, and `--accept-loss` exposed the content again (L1051). The port of that script had corrected the device too early.
 
-**Left.** An adopted volume is not erased, because one from an early release can hold data without checksums. Its growth covers only zeros, unless the operator has run `volume accept-image`. And `--accept-loss` of a bad block serves whatever the device holds.
+**Rejected.** Only making them bad, for the same reason. Refusing the promotion, which keeps every volume down for one device. Zeroing at the connection, which is unbounded work under a timeout. Zeroing at an accepted loss wherever zeros are expected, which destroys the later writes under restored metadata.
+
+**Left.** With restored or copied metadata, nothing tells a missed zeroing from a later write. Those reads fail, and `--accept-loss` serves whatever the device holds. The runbook says so.
+An adopted volume is not erased, because one from an early release can hold data without checksums. Its growth covers only zeros, unless the operator has run `volume accept-image`.
 
 **Test.** `TestPromotedNodeServesZerosInGrowthThatItHasMissed`, with the fault point `promotion-serves-uninitialized-blocks`, and `TestErasureSparesBlocksThatMayHoldWrites`.
 
-**Cost.** Such a promotion takes as long as the zeroing.
+**Cost.** The first read of such a block also writes it. The peer cannot rejoin while that device fails its writes.

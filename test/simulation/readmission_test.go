@@ -168,9 +168,33 @@ func TestPromotedNodeServesZerosInGrowthThatItHasMissed(t *testing.T) {
 		disk.GetExtraDelay = nil
 		c.crashAndRestart(c.secondary)
 		c.RunFor(operatorDelay)
+		disk.Faults = world.DiskFaults{PathSuffix: grownPath, WriteErrorRate: 1}
 		c.forcePromotion(c.secondary)
-		for _, first := range []int64{0, initialBlockCount, grownBlockCount - 16} {
-			c.requireReadable(grownVolume, first*block.Size, 16*block.Size)
+		c.requireReadable(grownVolume, 0, block.Size)
+		added := &block.Request{Op: block.OpRead, Offset: (grownBlockCount - 1) * block.Size, Length: block.Size}
+		require(c.execute(grownVolume, added) != nil, "a block that cannot be zeroed was served")
+
+		disk.Faults = world.DiskFaults{}
+		c.crashAndRestart(c.secondary)
+		c.awaitSoleRole(c.secondary, recoveryTimeout)
+		if c.DrawBool(0.5) {
+			c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: grownVolume}, Source: c.secondary, AcceptsLoss: true})
 		}
+		requireZeros := func() {
+			for _, first := range []int64{0, initialBlockCount, grownBlockCount - 16} {
+				c.requireReadable(grownVolume, first*block.Size, 16*block.Size)
+			}
+		}
+		if c.DrawBool(0.5) {
+			requireZeros()
+		}
+		c.start(c.primary)
+		c.RunFor(operatorDelay)
+		if !c.isInSync() {
+			c.discardLocalWrites(c.primary)
+		}
+		c.awaitInSync()
+		requireZeros()
+		c.requireIdentical(grownVolume, 0, grownBlockCount)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -128,5 +129,21 @@ func TestReadBesideFailedImageWaitsForReadmission(t *testing.T) {
 		c.awaitSoleServer(c.secondary, 10*time.Second)
 		requireNoError(c.readColdBlock(0))
 		c.requireRecovery()
+	})
+}
+
+// Each write after the first must end a record whose block is unreadable.
+func TestRepeatedFailedWritesKeepChecksumOfAcknowledgedOne(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeAloneBeforeFaults(world.DiskFaults{PathSuffix: coldPath, ReadErrorRate: 1, WriteErrorRate: 1})
+		disk := c.Hosts[c.primary].Disk
+		acknowledged := disk.GetDurableBlock(coldPath, 0)
+		for range 3 {
+			require(c.writeBlocks(c.primary, coldVolume, 0, 1) != nil, "a write without an image has succeeded")
+		}
+		disk.SetBlock(coldPath, 0, acknowledged) // No write has reached the device.
+		disk.Faults = world.DiskFaults{}
+		c.requireColdWriteReadable()
+		c.requireRecovery(divergence.ReadError)
 	})
 }

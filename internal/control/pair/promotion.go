@@ -110,7 +110,7 @@ func (p *Pair) acceptContent(t *task.Task) error {
 			_ = v.CompleteOrKeepPayloads(t, true) // A block that stays unwritten fails its reads, and is reported.
 		}
 		if !isRolledBack { // Otherwise each block without a checksum becomes bad.
-			v.EraseUninitialized(t, readySizes[v])
+			v.MarkUninitialized(t, readySizes[v])
 		}
 		return v.AcceptContent(t, isRolledBack)
 	})

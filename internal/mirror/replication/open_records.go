@@ -51,6 +51,7 @@ const maxOpenRecordCount = 128
 // completeFailedWrite is complete for a write that may have left its record open. Beyond maxOpenRecordCount, it first
 // decides that record. A guest could otherwise fail writes until no checkpoint frees the log, which all volumes share.
 func (v *Volume) completeFailedWrite(op *operation, err error) {
+	v.Replica.MarkFailed(op.header.Position)
 	if v.Replica.CountOpenRecords() <= maxOpenRecordCount || faultpoint.IsActive("failed-writes-keep-open-records") {
 		v.complete(op, err)
 		return

@@ -185,6 +185,12 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	}
 	if decision.Action == recovery.LeaveOpen && (r.job.precedesWrite || precedesReadmission) {
 		decision = recovery.AbandonOpenBlock(input)
+		// Only one checksum can stay. Either version may follow a failed write, and the earlier one is on more disks.
+		own := &b.copies[local]
+		isUnacknowledged := own.HasFailed && own.OpenPosition == newest && !isClosed && !faultpoint.IsActive("failed-write-replaces-checksum")
+		if isUnacknowledged && own.Stored < checksum.Lost {
+			decision.Sum = own.Stored
+		}
 	}
 	switch decision.Action {
 	case recovery.LeaveOpen:

@@ -3,9 +3,9 @@ package replication
 import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
-	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/mirror/recovery"
 	"twindisk/internal/storage/volumestate"
 )
 
@@ -40,12 +40,20 @@ func (v *Volume) AcceptContent(t *task.Task, isRolledBack bool) error {
 	return v.SetCondition(t, volumestate.Current)
 }
 
-// EraseUninitialized is Replica.EraseUninitialized for the first readySize bytes of a thick volume. It precedes AcceptContent.
-func (v *Volume) EraseUninitialized(t *task.Task, readySize int64) {
-	if !v.Replica.Image.IsThick || faultpoint.IsActive("promotion-serves-uninitialized-blocks") {
-		return
+// MarkUninitialized is Replica.MarkUninitialized for the first readySize bytes of a thick volume. It precedes AcceptContent.
+func (v *Volume) MarkUninitialized(t *task.Task, readySize int64) {
+	if v.Replica.Image.IsThick && !faultpoint.IsActive("promotion-serves-uninitialized-blocks") {
+		v.Replica.MarkUninitialized(t, readySize/block.Size)
 	}
-	if err := v.Replica.EraseUninitialized(t, rangeset.Range{Count: readySize / block.Size}, v.reservePosition); err != nil {
-		v.shared.Logger.Error("cannot zero the growth that this node has missed, so its reads fail", "volume", v.name, "error", err)
+}
+
+// eraseUninitialized precedes the examination, in which any content would match a block without a checksum.
+func (r *reconciliation) eraseUninitialized(t *task.Task) error {
+	v := r.volume
+	if r.job.DryRun || r.roles[local] != recovery.PeerListed {
+		return nil
 	}
+	v.primary.diskOperationCount++
+	defer v.primary.endDiskOperation()
+	return v.Replica.EraseUninitialized(t, r.job.Blocks, v.reservePosition)
 }

@@ -119,6 +119,9 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if r.roles[r.getAuthority()] != recovery.PeerListed {
 		return Outcome{}, errNoSource
 	}
+	if err := r.eraseUninitialized(t); err != nil {
+		return Outcome{}, err
+	}
 	if err := r.examine(t, memory); err != nil {
 		return Outcome{}, err
 	}

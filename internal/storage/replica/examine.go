@@ -24,6 +24,8 @@ type Copy struct {
 	OpenSum      checksum.Sum
 	// IsAdopted means that the open record is from the peer's log.
 	IsAdopted bool
+	// HasFailed means that MarkFailed has named the open record. It is not sent to the peer.
+	HasFailed bool
 	// MayBeVolatile means that the image could not be synced, and that the block has an open record but no payload.
 	MayBeVolatile                bool
 	IsUnreadable, IsBad, IsDirty bool
@@ -58,6 +60,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		for index := part.Blocks.First; index < part.Blocks.End(); index++ {
 			found := &copies[index-blocks.First]
 			found.OpenPosition, found.OpenSum, found.IsAdopted = part.Position, part.GetSum(index), part.isAdopted
+			found.HasFailed = part.hasFailed
 			isLogged := r.Image.payloads.byIndex[index] != nil && !faultpoint.IsActive("logged-block-counts-as-volatile")
 			found.MayBeVolatile = syncErr != nil && !isLogged
 		}

@@ -28,6 +28,8 @@ func (r Record) GetSum(index int64) checksum.Sum {
 type openRecord struct {
 	Record
 	isAdopted bool
+	// hasFailed means that the guest has got an error for the write. Only this process knows that.
+	hasFailed bool
 }
 
 // slice returns the part of r for blocks, which lie within r.Blocks.
@@ -125,3 +127,10 @@ func (o *openRecords) list(blocks rangeset.Range) (parts []openRecord) {
 
 // CountOpenRecords returns the number of records that are neither pending nor closed.
 func (r *Replica) CountOpenRecords() int { return len(r.open.records) }
+
+// MarkFailed follows Abandon for the record at position, whose write is answered with an error.
+func (r *Replica) MarkFailed(position Position) {
+	for index := r.open.search(position - 1); index < r.open.search(position); index++ {
+		r.open.records[index].hasFailed = true
+	}
+}

@@ -1,31 +1,45 @@
 package replica
 
 import (
-	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/checksum"
 	"twindisk/internal/storage/volumestate"
 )
 
-// EraseUninitialized precedes the forced promotion of a replica that was not adopted, and whose guests see blocks.
+// MarkUninitialized precedes the forced promotion of a replica that was not adopted, and whose guests see blockCount blocks.
 //
 // A replica that has missed the zeroing of a growth has no checksums there, so reads would return the device's earlier
-// content. Those blocks become zeros. They become bad instead if that fails, or if they may hold a guest's write.
-func (r *Replica) EraseUninitialized(t *task.Task, blocks rangeset.Range, reservePosition func() Position) (err error) {
+// content. Those blocks are left to EraseUninitialized. They become bad instead if they may hold a guest's write.
+// The checkpoint of the promotion stores the result.
+func (r *Replica) MarkUninitialized(t *task.Task, blockCount int64) {
+	blocks := rangeset.Range{Count: blockCount}
 	unknown := r.findUnknownSums(t, blocks)
-	erased := r.selectUnwritten(unknown)
-	const stepCount = allocationStepBytes / block.Size
-	for run := erased.FindRun(0, stepCount); run.Count > 0 && err == nil; run = erased.FindRun(run.End(), stepCount) {
-		record := Record{Position: reservePosition(), Blocks: run}
-		if err = r.Settle(t, Settlement{Record: record, Change: ZeroContent, IsAlone: true}); err == nil {
-			unknown.Remove(run)
+	unwritten := r.selectUnwritten(unknown)
+	if !unwritten.IsEmpty() {
+		r.state.UninitializedEnd = blockCount
+	}
+	unknown.RemoveSet(unwritten)
+	for run := range unknown.Runs(blocks) {
+		r.state.Bad.Add(run)
+	}
+}
+
+// EraseUninitialized zeroes those of blocks that MarkUninitialized has found, and that no write has replaced since.
+// It precedes each decision about blocks, which no write may change meanwhile.
+func (r *Replica) EraseUninitialized(t *task.Task, blocks rangeset.Range, reservePosition func() Position) error {
+	if blocks.First >= r.state.UninitializedEnd {
+		return nil
+	}
+	blocks = blocks.Intersect(rangeset.Range{Count: r.state.UninitializedEnd})
+	erased := r.findUnknownSums(t, blocks)
+	erased.RemoveSet(&r.state.Bad.Set)
+	for run := range erased.Runs(blocks) {
+		if err := r.Settle(t, Settlement{Record: Record{Position: reservePosition(), Blocks: run}, Change: ZeroContent, IsAlone: true}); err != nil {
+			return err
 		}
 	}
-	for run := range unknown.Runs(blocks) {
-		r.state.Bad.Add(run) // The checkpoint of the promotion stores that.
-	}
-	return err
+	return nil
 }
 
 // selectUnwritten returns those of unknown, which lack a checksum, that no guest has written on this node.
@@ -65,7 +79,9 @@ func (r *Replica) findUnknownSums(t *task.Task, blocks rangeset.Range) *rangeset
 				}
 			}
 		}
-		t.Yield()
+		if segment.End() < blocks.End() {
+			t.Yield()
+		}
 	}
 	return &unknown
 }

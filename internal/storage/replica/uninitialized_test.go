@@ -36,6 +36,7 @@ func TestErasureSparesBlocksThatMayHoldWrites(t *testing.T) {
 			n.runOnFirst(func(t *task.Task, r *Replica) error { return r.Resize(t, 2*testLayout.SizeBytes, false) })
 			n.runOnFirst(test.prepare)
 			n.runOnFirst(func(t *task.Task, r *Replica) error {
+				r.MarkUninitialized(t, r.GetBlocks().Count)
 				return r.EraseUninitialized(t, r.GetBlocks(), func() Position { r.Reach(r.GetPosition() + 1); return r.GetPosition() })
 			})
 			found := n.getCopy(index)

@@ -82,6 +82,8 @@ type Attachment struct {
 // Header is the part of a state that has a constant size. It is stored as JSON, whole in every commit.
 type Header struct {
 	Condition Condition `json:"condition"`
+	// UninitializedEnd is the block below which one without a checksum, unless it is bad, must be zeroed before any use.
+	UninitializedEnd int64 `json:"uninitialized_end,omitzero"`
 	// Position is the highest write position that the state covers, and PeerPosition the highest that the peer is
 	// known to hold.
 	Position     uint64 `json:"position"`
