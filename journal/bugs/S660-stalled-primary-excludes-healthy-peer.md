@@ -6,11 +6,11 @@
 
 **Cause.** A primary resigned only if a guest's write waited for its disk, so that a slow sector would not move the role. The secondary closed for any stall, and must wait for the lease, so it lost the race to the witness.
 
-**Fix.** A disk *hangs* if it has stalled and anything but a read waits, or if reads have stalled for six timeouts. A primary then resigns, and reports no stall above the timeout before that. A node whose disk hangs postpones every exclusion, which covers a witness that returns late.
+**Fix.** A disk *hangs* if it has stalled and anything but a read waits, or if reads have stalled for six timeouts. A primary then resigns, and reports no stall above the timeout before that. A node whose disk hangs postpones every exclusion, [for a limited time](S1052-hung-write-back-blocks-takeover.md), which covers a witness that returns late.
 
 Counting only write-backs and checkpoints, as proposed, would leave the same outage for an idle image under verify's read.
 
-**Cost.** If only reads hang, guests wait for 30 s. If one image hangs and the peer dies before the handover, all volumes wait for that image or the peer.
+**Cost.** If only reads hang, guests wait for 30 s. If one image hangs and the peer dies before the handover, the takeover waits for three timeouts.
 
 **Test.** `TestPrimaryWithHungImageNeverExcludesItsPeer`, with the fault points `hung-node-excludes-peer` and `stalled-read-ends-connection`. `TestGuestsOutlastAFaultOfThePrimarysImages` has real processes.
 

@@ -18,6 +18,7 @@ The removal itself would have caused [S980](../bugs/S980-failed-image-stops-pair
 Two promises are withdrawn: that one failed, full or missing image leaves only its volume with one copy (F3), and that such a replica resumes within 16 s (F4). [S27](../bugs/S27-unopenable-image.md) is open again.
 
 - One bad image leaves all volumes with one copy, and no failover.
+- While the witness is down, no node can be excluded, so one bad image stops all volumes.
 - With different bad images on both nodes, one of the two volumes fails its writes.
 - A primary's failed image ends its snapshots, and restarts its VMs unless the hooks are per-VM.
 - If both images of a volume fail, a write that only one of them fails can still move the role once.

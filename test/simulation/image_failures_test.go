@@ -279,6 +279,7 @@ func TestTwoFailedImagesFailOnlyTheirVolume(t *testing.T) {
 	for name, isSimultaneous := range map[string]bool{"at once": true, "in turn": false} {
 		t.Run(name, func(t *testing.T) {
 			runForEachRole(t, func(c *scenario, first block.NodeID) {
+				firstTerm := c.record.Term
 				if !isSimultaneous {
 					c.failImage(first, imageFailures["write errors"])
 				}
@@ -296,7 +297,7 @@ func TestTwoFailedImagesFailOnlyTheirVolume(t *testing.T) {
 					requireNoError(c.writeBlocks(primary, healthyVolume, 0, 1))
 					c.RunFor(200 * time.Millisecond)
 				}
-				require(c.record.Term == term, "the record changed to %+v", c.record)
+				require(c.record.Term == term && term <= firstTerm+1, "the record changed from term %d to %+v", firstTerm, c.record)
 				for _, id := range bothNodes {
 					problems := c.getStatus(id).Problems
 					require(containsPhrase(problems, getImagePath(failedVolume)), "node %s has the problems %q", id, problems)
@@ -533,4 +534,23 @@ func TestFailingWritesDoNotDelayReadmission(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The peer loses power just before the hung write-back would have excluded the node.
+func TestNodeWithHungImageOutlastsItsPeer(t *testing.T) {
+	runPayloadScenario(t, func(c *scenario) {
+		disk := c.Hosts[c.secondary].Disk
+		disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
+			return map[bool]time.Duration{true: 45 * time.Second}[path == coldPath && op.Kind == store.Write]
+		}
+		c.logColdBlock(0)
+		c.RunFor(4500 * time.Millisecond)
+		c.cutPower(c.primary)
+		c.awaitSoleServer(c.secondary, 15*time.Second)
+		requireNoError(c.writeBlocks(c.secondary, healthyVolume, 0, 1))
+		disk.GetExtraDelay = nil
+		c.RunFor(45 * time.Second)
+		requireNoError(c.readColdBlock(0))
+		c.requireRecovery(divergence.Unverifiable)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/test/pairtest"
 )
@@ -63,10 +64,16 @@ func (c *offlineCase) requireOtherVolumeServed(expectedStates ...admin.State) {
 	c.RunCommand(nodeA, 1, "status", "--check")
 }
 
+// awaitImage returns the primary once node a has opened the image by itself, and has compared it.
+func (c *offlineCase) awaitImage() block.NodeID {
+	c.WaitUntil("node a has no problem", func() bool { return len(c.GetStatus(nodeA).Problems) == 0 })
+	return c.AwaitProven()
+}
+
 // requireRecovery returns the image, and requires that both nodes then hold every write.
 func (c *offlineCase) requireRecovery() {
 	require.NoError(c.t, os.Rename(c.path+".moved", c.path))
-	primary := c.RestartNodes(syscall.SIGTERM, nodeA)
+	primary := c.awaitImage()
 	c.RequireContent(primary, "old", 0, c.content)
 	requireImage(c.t, c.Pair, c.path, c.content)
 	requireImage(c.t, c.Pair, c.GetImagePath(nodeB, "old"), c.content)
@@ -86,7 +93,7 @@ func TestPeerServesOfflineVolumeAfterSwitchover(t *testing.T) {
 	copy(c.content, pairtest.GenerateData(2, 1<<20))
 	c.WriteVolume(nodeA, "old", 0, c.content[:1<<20])
 	c.restartWithoutImage(admin.InSync)
-	c.StartCommand(nodeA, "switchover") // It returns only once the pair is in sync again, or after a timeout.
+	c.RunCommand(nodeA, 0, "switchover")
 	c.AwaitDegraded(nodeB)
 	c.RequireContent(nodeB, "old", 0, c.content)
 	copy(c.content, pairtest.GenerateData(4, 4<<10))

@@ -42,6 +42,8 @@ type Machine struct {
 	volatile      VolatileState
 	// hasDiskError means that an operation has failed since the replica was last up to date.
 	hasDiskError bool
+	// isDiskHung is the latest argument of SetDiskHung.
+	isDiskHung bool
 	// requiresResync means that an image lacks writes, so not even a node that is listed alone is up to date.
 	requiresResync bool
 	// hasUnmirroredWrites means that an earlier process has served alone, and that no resync has finished since.

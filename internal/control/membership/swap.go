@@ -55,7 +55,7 @@ type proposal struct {
 	isSent bool
 	// isFirstAttempt means that the running call is the first one that may send it, and isRefused that the witness has refused that call.
 	isFirstAttempt, isRefused bool
-	// exclusionRetryAt is the earliest start of the next exclusion, after that refusal or ReportHungDisk.
+	// exclusionRetryAt is the earliest start of the next exclusion after that refusal.
 	exclusionRetryAt time.Duration
 }
 
@@ -122,7 +122,7 @@ func (m *Machine) chooseSwap(now time.Duration) Action {
 	case !m.needsExclusion(now):
 		m.setPending(Rejoin)
 		m.state.ProposedPeer = m.session.peerHello.Instance
-	case m.mustDelayExclusion(now):
+	case m.mustDelayExclusion(now) || m.yieldsToPeer(now):
 	case m.witness.mayRefuseWrites && !faultpoint.IsActive("exclusion-without-write-probe"):
 		return m.probeWitness(now)
 	// After a witness outage the primary gets to swap first, which restarts no VM. If it was this node's network
@@ -286,9 +286,15 @@ func (m *Machine) needsExclusion(now time.Duration) bool {
 	return !s.isSynced && !s.plan.IsAuthority[m.config.Self.Peer()] // Such a primary does not serve.
 }
 
-// ReportHungDisk is repeated while this node's disk makes no progress. It postpones any exclusion, since only the peer could serve alone.
-func (m *Machine) ReportHungDisk(now time.Duration) {
-	m.proposal.exclusionRetryAt = max(m.proposal.exclusionRetryAt, now+m.config.PeerTimeout)
+// SetDiskHung reports whether this node's disk makes no progress.
+func (m *Machine) SetDiskHung(isHung bool) { m.isDiskHung = isHung }
+
+// yieldsToPeer reports that this node's disk hangs, and that a healthy peer may yet exclude it. A peer that has neither
+// answered nor done so for hungTimeoutFactor takeover timeouts cannot serve, and the hung disk may hold only one volume.
+func (m *Machine) yieldsToPeer(now time.Duration) bool {
+	const hungTimeoutFactor = 3
+	deadline := max(m.peer.contactAt, m.witness.recoveredAt, m.witness.regainedAt) + hungTimeoutFactor*m.GetTakeoverTimeout()
+	return m.isDiskHung && (now < deadline || faultpoint.IsActive("hung-node-never-excludes")) && !faultpoint.IsActive("hung-node-excludes-peer")
 }
 
 // FinishSync reports that the volumes are drained and synced.

@@ -58,9 +58,7 @@ func (p *Pair) measureFaults(runningTime time.Duration) (linkStall store.Stall) 
 	if f.diskStall = f.diskMonitor.Measure(runningTime, f.diskMeters); previous <= p.options.DiskTimeout && p.isDiskStalled() {
 		p.logger.Error("the disk makes no progress", "disk_timeout", p.options.DiskTimeout)
 	}
-	if p.isDiskHung() && !faultpoint.IsActive("hung-node-excludes-peer") {
-		p.machine.ReportHungDisk(p.Now())
-	}
+	p.machine.SetDiskHung(p.isDiskHung())
 	if (p.policy.Serve || p.machine.IsInSync()) && !p.wasRecentlyFull() { // Otherwise nothing tries the disk again.
 		f.fullAt = 0
 	}
