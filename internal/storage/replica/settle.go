@@ -56,7 +56,9 @@ func (r *Replica) Settle(t *task.Task, s Settlement) error {
 		added.flags |= flagDirty
 	}
 	r.commitEntry(added)
-	r.releaseBlocks(s.Blocks, false)
+	if added.flags&flagKeepsPayloads != 0 { // An earlier pass may have written some of them.
+		r.releaseBlocks(s.Blocks, false)
+	}
 	if faultpoint.IsActive("serve-before-settlement-commit") {
 		return nil
 	}
