@@ -26,8 +26,12 @@ func requireWait(t *testing.T, p *pairtest.Pair, node block.NodeID, command stri
 }
 
 func confirmWitness(t *testing.T, p *pairtest.Pair) (output string) {
-	text, err := exec.Command(p.Executable, "fleet", "confirm-witness", "--config", provision.Fleet(p.Directory).OperatorConfigPath()).CombinedOutput()
-	require.NoError(t, err, "%s", text)
+	var errorOutput strings.Builder
+	command := exec.Command(p.Executable, "fleet", "confirm-witness", "--config", provision.Fleet(p.Directory).OperatorConfigPath())
+	command.Stderr = &errorOutput
+	text, err := command.Output()
+	require.NoError(t, err, "%s%s", text, &errorOutput)
+	require.Regexp(t, `^(.* level=AUDIT .*\n){2}$`, errorOutput.String())
 	return string(text)
 }
 
