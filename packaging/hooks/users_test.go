@@ -53,6 +53,15 @@ func TestLibvirtHookListsTheVolumesOfEachUser(t *testing.T) {
 	require.Equal(t, access.Policy{61236: {"vm01+1f2e3d4c", "vm00"}, 1: {"vm01+1f2e3d4c"}}, h.checkUsers())
 	h.run("rm", "named.xml", "mail.xml")
 	require.Equal(t, access.Policy{61236: {"vm00"}, 1: {}}, h.checkUsers())
+	defineDomain("named", strings.Replace(nbdDisk, "</disk>", "<readonly/></disk>", 1), "static", "daemon:daemon")
+	require.Equal(t, []string{"vm01+1f2e3d4c", "vm01+1f2e3d4c:read-only"}, h.checkUsers()[1])
+}
+
+func TestQEMUHookMarksReadOnlyDisks(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	h.writeFile("web.args", "nbd,read-only=on,server.path=@NBD_SOCKET@.d/data\nnbd,auto-read-only=on,server.path=@NBD_SOCKET@.d/root\n"+
+		"driver=qcow2,backing.read-only=on,file.server.path=@NBD_SOCKET@.d/overlay\n")
+	require.Equal(t, access.Policy{1961814831: {"data", "root", "overlay", "data:read-only"}}, h.checkUsers())
 }
 
 // startImpostor returns the ID of a process whose command line ends with arguments, as any VM's user could start it.

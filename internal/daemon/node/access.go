@@ -14,16 +14,16 @@ import (
 	"twindisk/internal/serve/access"
 )
 
-// checkAccess fails unless client may open target. needsToken means that it may not just read the volume.
-func (f *frontend) checkAccess(client access.Client, target exportTarget) (needsToken bool, err error) {
+// checkAccess fails unless client may open target. It returns target with the results of the check.
+func (f *frontend) checkAccess(client access.Client, target exportTarget) (exportTarget, error) {
 	allowed, err := f.filterAllowedTargets(client, []exportTarget{target})
 	if len(allowed) == 0 {
-		return false, cmp.Or(err, fmt.Errorf("user %d: %w", client.UserID, access.ErrDenied))
+		return target, cmp.Or(err, fmt.Errorf("user %d: %w", client.UserID, access.ErrDenied))
 	}
-	return allowed[0].needsToken, nil
+	return allowed[0], nil
 }
 
-// filterAllowedTargets returns the targets that client may open, with their needsToken.
+// filterAllowedTargets returns the targets that client may open, with their needsToken and isReadOnly.
 func (f *frontend) filterAllowedTargets(client access.Client, targets []exportTarget) (allowed []exportTarget, err error) {
 	if access.IsTrusted(client.UserID) {
 		return targets, nil
@@ -35,6 +35,7 @@ func (f *frontend) filterAllowedTargets(client access.Client, targets []exportTa
 	for _, target := range targets {
 		if described := f.describeTarget(target); !target.isImport && policy.Allows(client, described) {
 			target.needsToken = !policy.IsEntitled(client, described)
+			target.isReadOnly = client.IsVM && policy.IsReadOnly(client.UserID, described)
 			allowed = append(allowed, target)
 		}
 	}

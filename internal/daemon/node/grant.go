@@ -65,6 +65,7 @@ func (s *volumeServer) acquireGrant(
 	ctx context.Context, client attachment.Client, identity holder.Identity, target holder.Target,
 ) (*grant, error) {
 	target.VolumeID, target.Name, target.IsExclusive = s.id, s.name, client.UsesQualifiedName
+	target.HasFormatDriver = client.HasFormatDriver
 	g, done := &grant{server: s, identity: identity}, make(chan error, 1)
 	g.ctx, g.cancel = context.WithCancelCause(s.ctx)
 	go func() {

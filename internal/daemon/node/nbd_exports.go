@@ -26,8 +26,8 @@ type exportTarget struct {
 	isQualified, isImport, isSnapshot bool
 	// token follows the name. It is that of a URI, or the ID of a snapshot.
 	token string
-	// needsToken is a result of the access check.
-	needsToken bool
+	// The access check sets those of holder.Target.
+	needsToken, isReadOnly bool
 }
 
 // nbdTarget is the export that a client has named.
@@ -99,8 +99,8 @@ func (f *frontend) findNBDTarget(request nbd.OpenRequest) (t nbdTarget, err erro
 		t.client.AssumeHypervisor()
 	}
 	client := access.Client{UserID: request.UserID, PID: request.PID, IsVM: t.client.IsHypervisor}
-	needsToken, accessErr := f.checkAccess(client, t.exportTarget)
-	if t.needsToken, err = needsToken, cmp.Or(accessErr, err); err != nil {
+	checked, accessErr := f.checkAccess(client, t.exportTarget)
+	if t.exportTarget, err = checked, cmp.Or(accessErr, err); err != nil {
 		return t, err
 	}
 	if t.isImport && t.client.IsVM() {
@@ -126,7 +126,7 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	if t.isSnapshot {
 		return f.openSnapshot(t, request.IsQuery)
 	}
-	target := holder.Target{NeedsToken: t.needsToken}
+	target := holder.Target{NeedsToken: t.needsToken, IsReadOnly: t.isReadOnly}
 	if request.IsRestored {
 		target.Access = holder.RestoreNBD
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,9 @@ type Client struct {
 // Policy holds the names that the hooks have listed for each VM's user, by user ID.
 type Policy map[int][]string
 
+// readOnlySuffix marks an additional entry for each disk that a definition opens as read-only.
+const readOnlySuffix = ":read-only"
+
 // IsTrusted reports that userID is that of root or of this process. Such a user can read the images.
 func IsTrusted(userID int) bool { return userID == 0 || userID == os.Geteuid() }
 
@@ -69,6 +73,22 @@ func (t Target) hasName(name string) bool { return slices.Contains(t.Names, name
 // has, but gives no right to its user, which all of libvirt's domains may share.
 func (p Policy) IsEntitled(client Client, target Target) bool {
 	return client.PID != 0 && slices.Contains(target.VMPIDs, client.PID) || slices.ContainsFunc(p[client.UserID], target.hasName)
+}
+
+// IsReadOnly reports that the definitions of userID only read target, and that those of another user write it.
+func (p Policy) IsReadOnly(userID int, target Target) bool {
+	isWriter := func(names []string) bool {
+		writerCount := 0
+		for _, entry := range names {
+			if name, isReadOnly := strings.CutSuffix(entry, readOnlySuffix); target.hasName(name) && isReadOnly {
+				writerCount--
+			} else if target.hasName(name) {
+				writerCount++
+			}
+		}
+		return writerCount > 0
+	}
+	return slices.ContainsFunc(p[userID], target.hasName) && !isWriter(p[userID]) && slices.ContainsFunc(slices.Collect(maps.Values(p)), isWriter)
 }
 
 // Allows reports that client, whose user is not trusted, may open target. Unless IsEntitled, it must also get the

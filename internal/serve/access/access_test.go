@@ -55,3 +55,19 @@ func TestLoadPolicy(t *testing.T) {
 	_, err = access.LoadPolicy(directory)
 	require.ErrorContains(t, err, "user 3", "an unreadable list must not make its user unlisted")
 }
+
+func TestUserIsReadOnlyOnlyBesideAWriter(t *testing.T) {
+	const readerID, otherID = 70001, 70002
+	reader, target := []string{"data", "data:read-only"}, access.Target{Names: []string{"data+00000001", "data"}}
+	require.True(t, access.Policy{readerID: reader, otherID: {"data+00000001"}}.IsReadOnly(readerID, target))
+	for name, policy := range map[string]access.Policy{
+		"no other user":         {readerID: reader},
+		"another reader":        {readerID: reader, otherID: reader},
+		"two writers":           {readerID: {"data"}, otherID: {"data"}},
+		"a user with both":      {readerID: append(reader, "data"), otherID: {"data"}},
+		"an unlisted volume":    {readerID: {"root"}, otherID: {"data"}},
+		"another volume's mark": {readerID: {"data", "root", "root:read-only"}, otherID: {"data"}},
+	} {
+		require.False(t, policy.IsReadOnly(readerID, target), name)
+	}
+}

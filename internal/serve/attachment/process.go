@@ -19,9 +19,10 @@ var (
 	// Every program that is built on QEMU's block layer reconnects to an NBD server, and repeats its requests.
 	reconnectingPattern = regexp.MustCompile(`^qemu-`)
 	// These tools of libnbd negotiate as QEMU does, but neither reconnect nor forward.
-	libnbdToolPattern  = regexp.MustCompile(`^nbd(copy|dump|info)$`)
-	pidfileNamePattern = regexp.MustCompile(`/vms/([^/]+)\.pid$`)
-	domainNamePattern  = regexp.MustCompile(`^guest=((?:[^,]|,,)+)`)
+	libnbdToolPattern   = regexp.MustCompile(`^nbd(copy|dump|info)$`)
+	formatDriverPattern = regexp.MustCompile(`(^|(^|[{,. ])"?(driver|format)"?[=:] ?"?)(luks|qcow2)($|[,"])`)
+	pidfileNamePattern  = regexp.MustCompile(`/vms/([^/]+)\.pid$`)
+	domainNamePattern   = regexp.MustCompile(`^guest=((?:[^,]|,,)+)`)
 )
 
 // Process identifies a process within one boot.
@@ -60,6 +61,8 @@ type Client struct {
 	UsesQualifiedName bool
 	// IsIncoming means that the program has QEMU's option to receive a saved state.
 	IsIncoming bool
+	// HasFormatDriver means that an argument selects QEMU's driver for LUKS or qcow2.
+	HasFormatDriver bool
 	// NeedsURI means that an NBD client negotiates as QEMU does, but that its process is hidden, or may be a proxy.
 	NeedsURI bool
 
@@ -90,6 +93,7 @@ func IdentifyClient(pid int) Client {
 	arguments, _ := process.CmdLine()
 	client.IsLibvirtDomain = slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "guest=") })
 	client.IsIncoming = slices.Contains(arguments, "-incoming") || slices.Contains(arguments, "--incoming")
+	client.HasFormatDriver = slices.ContainsFunc(arguments, formatDriverPattern.MatchString)
 	client.VMName = parseVMName(arguments)
 	for _, path := range append([]string{status.Comm, executable}, arguments[:min(1, len(arguments))]...) {
 		name := filepath.Base(path)

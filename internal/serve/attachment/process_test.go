@@ -49,3 +49,12 @@ func TestOnlyAHiddenProcessIsAssumedToBeAHypervisor(t *testing.T) {
 		require.Equal(t, expected, client.IsHypervisor)
 	}
 }
+
+func TestFormatDriverIsRecognized(t *testing.T) {
+	for argument, expected := range map[string]bool{
+		`{"node-name":"libvirt-1-format","driver":"luks"}`: true, "qcow2,node-name=disk": true, "if=virtio,format=qcow2": true,
+		`{"driver":"raw"}`: false, "guest=qcow2,debug-threads=on": false, "file=/srv/seed.qcow2,format=raw": false,
+	} {
+		require.Equal(t, expected, formatDriverPattern.MatchString(argument), argument)
+	}
+}

@@ -47,6 +47,10 @@ type Target struct {
 	IsExclusive bool
 	// NeedsToken refuses a client that would only read.
 	NeedsToken bool
+	// IsReadOnly leaves the token to another VM, even if that has yet to start.
+	IsReadOnly bool
+	// HasFormatDriver means that the client may read its image's metadata, at any offset, when it opens the volume.
+	HasFormatDriver bool
 	// RestoreSaveID, unless it is zero, is a result of AllowRestore. It serves a restored VM that has no save ID.
 	RestoreSaveID token.SaveID
 	// URI, unless it is zero, is a result of CreateURI. It only admits a VM, which then gets a token of its own.
@@ -190,7 +194,7 @@ func (r *Registry) addGrant(t *task.Task, c *client, target Target) (*grant, err
 	err := ErrNoRoom
 	if r.hasRoom() {
 		r.storeRecord()
-		err = r.openGrant(t, c, g)
+		err = r.openGrant(t, c, g, target.IsReadOnly)
 	}
 	if err != nil {
 		r.removeGrant(c, g)
@@ -201,11 +205,16 @@ func (r *Registry) addGrant(t *task.Task, c *client, target Target) (*grant, err
 	return g, nil
 }
 
-func (r *Registry) openGrant(t *task.Task, c *client, g *grant) error {
+func (r *Registry) openGrant(t *task.Task, c *client, g *grant, isReadOnly bool) error {
 	if c.IsIncoming {
 		// The primary must know this process before the source exits, or it would restart the VM.
 		_, err := r.callPrimary(t, c, token.Register, nil)
 		g.setState(standby)
+		return err
+	}
+	if isReadOnly {
+		_, err := r.callPrimary(t, c, token.Register, nil)
+		g.setState(refused)
 		return err
 	}
 	if c.Kind == VM && faultpoint.IsActive("token-at-first-request") {

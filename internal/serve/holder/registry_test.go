@@ -209,3 +209,29 @@ func TestDamagedRecordIsAnError(t *testing.T) {
 		require.ErrorContains(t, err, "the run directory's file clients is damaged", content)
 	}
 }
+
+func (f *fixture) attachTarget(t *testing.T, identity Identity, target Target) (session *Session) {
+	require.NoError(t, f.runTask(func(t *task.Task) (err error) {
+		session, err = f.Attach(t, identity, target)
+		return err
+	}))
+	return session
+}
+
+func TestReadOnlyTargetTakesNoToken(t *testing.T) {
+	f := newFixture(t)
+	require.False(t, f.attachTarget(t, source, Target{VolumeID: 1, IsReadOnly: true}).IsWritable())
+	require.Equal(t, []token.Op{token.Register}, f.ops)
+	require.Equal(t, []uint64{1}, f.buildReport().UsedVolumeIDs)
+}
+
+func TestOnlyAFormatDriverReadsBeyondTheFirstBlockBeforeLoad(t *testing.T) {
+	for target, needsToken := range map[Target]bool{
+		{HasFormatDriver: true}: false, {}: true, {HasFormatDriver: true, NeedsToken: true}: true,
+		{HasFormatDriver: true, Access: BootVhost}: true, {HasFormatDriver: true, RestoreSaveID: token.SaveID{1}}: true,
+	} {
+		device := newFixture(t).attachTarget(t, destination, target).NewDevice(nil, nil)
+		require.Equal(t, needsToken, device.needsToken(standby, &block.Request{Op: block.OpRead, Offset: block.Size, Length: block.Size}), "%+v", target)
+		require.True(t, device.needsToken(standby, &block.Request{Op: block.OpWrite, Length: block.Size}))
+	}
+}

@@ -20,6 +20,8 @@ type Session struct {
 	client   *client
 	grant    *grant
 	access   Access
+	// mayReadBeforeLoad lets a standby grant read beyond the first block without a claim.
+	mayReadBeforeLoad bool
 	// Since all queues stopped, hasContinuedQueue means that one has started where it stopped, and hasResetQueue that
 	// one has started at 0 instead.
 	hasContinuedQueue, hasResetQueue bool
@@ -27,6 +29,7 @@ type Session struct {
 
 func (r *Registry) newSession(c *client, g *grant, target Target) *Session {
 	s := &Session{registry: r, client: c, grant: g, access: target.Access}
+	s.mayReadBeforeLoad = target.HasFormatDriver && target.Access.UsesNBD() && !g.NeedsToken && !g.IsRestoreAllowed
 	g.sessions = append(g.sessions, s)
 	r.sessionCounts[g.VolumeID]++
 	if g.HasRunningQueue { // QEMU then derives each position from guest memory.
@@ -182,14 +185,15 @@ func (s *Session) NewDevice(executor eventloop.Executor, backend block.Device) *
 func (d *Device) Size() int64 { return d.backend.Size() }
 
 // needsToken is false for the requests that a client may make without the attachment. QEMU flushes a disk that it has
-// given up or not yet taken, and probes a destination's first block when it starts.
+// given up or not yet taken, and probes a destination's first block when it starts. Its drivers for LUKS and qcow2
+// read further, so such a VM that runs without a Load is fenced only at its first write.
 func (d *Device) needsToken(state grantState, request *block.Request) bool {
 	isRead := request.Op == block.OpRead || request.Op == block.OpExtents
 	switch state {
 	case refused:
 		return request.Op.IsWrite()
 	case standby:
-		return request.Op != block.OpFlush && (!isRead || request.Offset+request.Length > block.Size)
+		return request.Op != block.OpFlush && (!isRead || request.Offset+request.Length > block.Size && !d.session.mayReadBeforeLoad)
 	case loaded, saved:
 		return request.Op != block.OpFlush
 	default:
