@@ -36,3 +36,5 @@ The fourth part has become wider: the comparison of revisions went with the exte
 **Closed in 0.5.0.** A sole node's flush waits until the witness holds its log position, which exposes any restore that loses a flushed write. `TestRestoreOfSoleNodeLosesNoFlushThatPrecededItsNextLeaseRenewal` in test/recovery has the history: the flush is not acknowledged while the link is cut, and the restored node does not serve. What remains is in class 3 of the [fault model](../../docs/reference/guarantees.md): unflushed writes, and a restore of the witness to the same instant, a memory snapshot included. `degraded_flush = "local"` gives up this rule.
 
 **Open** for that remainder. The window of about 2 s for a pair, and the outcome of a memory snapshot of the witness, are choices.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureK08` in test/simulation.

@@ -24,3 +24,5 @@ Refusing every mismatch on a disk that writes 4 KiB atomically would help only o
 **Closed in 0.5.0.** A close entry follows an acknowledged write within 10 ms, and a closed block has one checksum. `TestDamageOnBothNodesUnderUnflushedWriteIsNotServedAfterOutage` in test/recovery has the history. Damage to both copies under a record that neither node has closed still looks like a torn write, which is the first assumption of the [fault model](../../docs/reference/guarantees.md).
 
 **Open,** by the verdict of an audit by a model that wrote none of the code. 0.4.0 answered two such histories rightly. In "A survivor's damage passes as a tear", the damage is served and overwrites the excluded peer's intact copy. In "A promoted node's lost write passes as an interrupted one", the previous content is served without a report. A survivor that closes a write once its own copy is durable would narrow the first.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureK11` in test/simulation.

@@ -12,3 +12,7 @@
 The difference exists only in the old content, so each node would have to read and check every block before it overwrites it. That adds a read to each write, and still misses damage between the two. It was not tried.
 
 **An assumption:** a divergence is reported if it lasts until a read or a scan. The copies are equal again, and nothing is lost. Test: `TestDamageThatWriteReplacesLeavesEqualCopiesAndNoReport`.
+
+**Open.** The narrower promise is not a fix. A guest's write would need a read before it, but a replay or a resync could compare first.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureK13` in test/simulation.

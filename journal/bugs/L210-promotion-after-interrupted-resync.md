@@ -15,3 +15,7 @@
 **Test.** `TestRepairThatSurvivesPowerLossIsReadable`.
 
 **In 0.5.0** a copy precedes its entry in the log again. After a forced promotion, the blocks whose copies were in flight fail their reads until `repair --accept-loss`. Test: `TestCopyThatPowerLossInterruptsNeedsOneCommandAfterPromotion`.
+
+**Open,** since 0.4.0 served those blocks.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureL210` in test/simulation.

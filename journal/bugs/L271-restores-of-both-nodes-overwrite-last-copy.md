@@ -31,3 +31,5 @@ S270 noted that a FUA write left its record open for 10 ms. Damage to both copie
 A FUA write is now a write and a flush. The fault point is `fua-without-flush`.
 
 **Open.** The oracle now accepts this history, but an acknowledged write still ends only in the quarantine. It has the cause of [K11](K11-wrong-bytes-served-as-unverified.md).
+
+**Expected failure in 0.6.0:** `TestExpectedFailureL271` in test/simulation.

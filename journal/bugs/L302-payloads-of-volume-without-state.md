@@ -10,3 +10,5 @@ With the checkpoint intact the image is completed: `TestAdoptedImageHasPayloadOf
 The promotion now saves them in the quarantine under the volume's ID, and logs an error. The operator must copy them to the image. A full quarantine does not stop the promotion.
 
 **Open,** by the reading of a model that wrote none of the code. `completeUnlistedImage` looks for the image only in `volumes/`. So the payloads of an image on a named path go to the quarantine even with an intact checkpoint, and only the daemon's log says so. With a full quarantine they are lost.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureL302` in test/simulation.

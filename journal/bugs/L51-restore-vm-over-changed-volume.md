@@ -43,3 +43,5 @@ Twelve variants of L151, L242, S174 and S175 passed. Three more admitted a stale
 The first fix for `loadvm` judged each queue alone, and passed one that continued beside one at 0.
 
 **Open** for those two cases, since a policy could end them: a URI of `volume attach` could end with its client's orderly close, and a hidden hypervisor without the object could be refused. Neither was tried.
+
+**Expected failure in 0.6.0:** `L51-stale-save-behind-proxy.py` in test/knownbugs.

@@ -25,3 +25,5 @@ The state file then grows by at most the size of the payloads for each replay.
 The script again loses the 65 MiB that the quarantine cannot keep. They are reported, with a warning. If the witness is not restored, it exposes the metadata, and nothing is overwritten: `TestRestoredMetadataOfSoleNodeLeavesLaterWrite`.
 
 **Open,** by the verdict of an audit by a model that wrote none of the code. The image holds the later writes, and 0.4.0 kept them, so the loss is no necessary assumption. A repair could wait for room, or for one command.
+
+**Expected failure in 0.6.0:** `L55-repair-with-full-quarantine.py` in test/knownbugs.

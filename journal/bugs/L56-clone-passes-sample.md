@@ -22,3 +22,5 @@ A file whose change time differs from that of the node's clean stop is read in f
 **The remainder is an assumption** of [the rule of identity](../design/image-identity.md): after a reboot, a disk with the recorded identity is the image. That now includes a file that has changed since a clean stop, and repairs no longer wait for room to keep a clone's data. Within one boot a clone is refused, whatever it holds. Tests: `TestCloneThatIsAttachedWithoutRebootIsRefused`, `TestDiskWithRecordedIdentityNeedsNoOperatorAfterReboot`.
 
 **Open,** by the verdict of an audit by a model that wrote none of the code. Only an exact clone is ambiguous. 0.4.0 refused an unrelated disk with the recorded identity, and read a file that had changed since a clean stop. A sample before the first write would do that again.
+
+**Expected failure in 0.6.0:** `L56-clone-is-overwritten-after-reboot.py` in test/knownbugs.

@@ -46,3 +46,5 @@ A power loss during or before the write-back leaves the same bytes on the disk a
 **Closed in 0.5.0.** The daemon reads only format 5, and [the converter](../../docs/internals/format.md) refuses a crashed directory, so this version replays no payload of an earlier one. A sole node logs none. `TestLoggedPayloadOfFormat4IsNeverReplayed` in test/upgrade has the history, and `TestRestoredMetadataOfSoleNodeLeavesLaterWrite` in test/recovery has it for format 5. The previous program, which the service runs for a crashed directory, still has this bug.
 
 **Open** in format 5 too, as an audit by a model found. The metadata is backed up in sync with a pending payload. The node then serves alone and loses power, its metadata is restored, and the witness is emptied. An ordinary start replays the old payload over the later write, which is then only in the quarantine.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureL60` in test/simulation.

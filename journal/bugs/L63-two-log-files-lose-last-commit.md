@@ -23,3 +23,5 @@ The old version is then served. The flushed bytes are reported, and kept in the 
 A model that wrote none of the code has confirmed class 3: a lost end of the log beside a restored peer leaves the same state as a power loss before the write beside damage to the image.
 
 **Open,** by the verdict of a later audit, also by a model. The two states are equal only because a node in sync writes one log file. 0.4.0 wrote two, and served the write.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureL63` in test/simulation.

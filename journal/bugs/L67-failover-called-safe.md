@@ -16,3 +16,5 @@ A warning names the first unreadable block. The earlier meaning is `would_take_o
 **Later finds.** A tester of this fix found L115, which is fixed.
 
 **Open** for the deferred write. The state is `in-sync` although the secondary lacks it, so promise 1 does not hold. After a failover, reads of that block fail until the peer returns with a readable copy. Only `can_fail_over` and `status --check` warn of it.
+
+**Expected failure in 0.6.0:** `L67-readmitted-without-write.py` in test/knownbugs.

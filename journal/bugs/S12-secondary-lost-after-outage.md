@@ -28,3 +28,5 @@ But a rebooted node may not exclude its peer until the resync of the open record
 **Closed as a stated wait,** and not fixed. The rebooted primary is in the state that it would have if the peer had never returned, and the table above shows why it cannot choose. [The guarantees](../../docs/reference/guarantees.md) list the wait. The script is removed.
 
 **Open.** A stated wait is not a fix.
+
+**Expected failure in 0.6.0:** `S12-secondary-lost-after-outage.py` in test/knownbugs.

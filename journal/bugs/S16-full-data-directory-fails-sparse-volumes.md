@@ -6,3 +6,5 @@
 
 **Cause.** A sparse volume's checksum pages are allocated at their first write. Once the cache is full of pages that cannot be stored, the volume's writes fail.
 Thick and adopted volumes allocate their tables in advance.
+
+**Expected failure in 0.6.0:** `S16-full-data-directory-fails-sparse-volume.py` in test/knownbugs.

@@ -31,3 +31,5 @@ It changes the record, the policy of each volume, the takeover, the oracle and b
 **Closed in 0.5.0,** without the witness: [one failed image](../design/one-failed-image.md). `test/volumes/offline_test.go` has a crash, an outage and a switchover, and `TestSecondaryKeepsMetadataOfLateImage` the secondary. A sole node whose image is offline still cannot resync that volume, which is class 2.
 
 **Open again in 0.6.0,** since [that mechanism lost writes](../design/no-outdated-replica.md).
+
+**Expected failure in 0.6.0:** `S27-missing-image-prevents-failover.py` in test/knownbugs.

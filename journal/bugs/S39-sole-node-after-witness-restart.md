@@ -23,3 +23,7 @@ since a backup of a data directory can contain the run directory.
 
 **0.5.0.** The two histories stay equal, so this is a stated wait, which [`fleet confirm-witness`](../design/witness-rules.md#confirming-a-restarted-witness) ends for all pairs, with any number of members and without a promotion.
 Tests: `TestSoleNodeServesOnceRebootedWitnessIsConfirmed` and `TestRebootedSoleNodeServesOnceRestartedWitnessIsConfirmed`.
+
+**Open** for those two cases. A stated wait is not a fix.
+
+**Expected failure in 0.6.0:** `S39-sole-node-after-witness-reboot.py` in test/knownbugs.

@@ -7,3 +7,5 @@
 **Cause.** `prepareFlush` reads every block of the open records, holes too, with one durable settlement for each 128 KiB. The resync does the same. `zeroedBlocksPerFlush` bounds only acknowledged zeroings.
 
 **Proposed fix.** Settle an open zeroing's holes by extent, and bound the zeroed bytes in flight.
+
+**Expected failure in 0.6.0:** `S655-crash-during-discard-stalls-flush.py` in test/knownbugs.

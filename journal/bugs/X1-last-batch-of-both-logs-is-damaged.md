@@ -7,3 +7,5 @@
 **Cause.** A flush waits only for the batch with the payload. Damage to a log's last batch looks like a torn end.
 
 **Proposed fix.** Let a flush wait for one later batch, or for the write-back. That costs one disk operation for each flush.
+
+**Expected failure in 0.6.0:** `TestExpectedFailureX1` in test/simulation.

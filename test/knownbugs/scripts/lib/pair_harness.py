@@ -195,6 +195,17 @@ class Daemon:
         handle.shutdown()
         log_event(f"{self.name} acknowledged {len(indexes)} blocks of version {version} on {volume}, and a flush")
 
+    def count_differing_blocks(self, version, indexes, volume="vm"):
+        """Return the number of indexes whose read fails, or returns another content than that of version."""
+        handle, differing_count = self.open_export(volume), 0
+        for index in indexes:
+            try:
+                differing_count += handle.pread(BLOCK_SIZE, index * BLOCK_SIZE) != make_block(version, index)
+            except nbd.Error:
+                differing_count += 1
+        handle.shutdown()
+        return differing_count
+
     def erase_store(self):
         for name in ("metadata", "volumes"):
             shutil.rmtree(f"{self.data_directory}/{name}", ignore_errors=True)

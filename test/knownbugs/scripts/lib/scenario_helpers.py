@@ -1,5 +1,6 @@
 """Steps that several scripts share. Requires root."""
 import ctypes
+import shutil
 import subprocess
 import sys
 
@@ -19,6 +20,12 @@ def enter_mount_namespace():
 
 def run_shell(command):
     subprocess.run(command, shell=True, check=True)
+
+
+def clear_run_directory(*daemons):
+    """Remove the state that a reboot removes."""
+    for daemon in daemons:
+        shutil.rmtree(f"{daemon.directory}/volatile", ignore_errors=True)
 
 
 def is_healthy(node):
