@@ -11,3 +11,7 @@
 **Left.** The node looks at its paths every 10 s, so a switchover in that time passes, and `status` then has the problem. The secondary still takes over from a dead primary, because its open file is then the only copy.
 
 **Test.** `TestPrimaryKnowsThatSecondarysImageIsUnlinked`.
+
+**Open,** and reproduced by a model that wrote none of the code. After that takeover, guests' flushed writes go to the unlinked file, and the node's next stop loses them: 100 of 100 blocks, in 5 of 5 runs.
+
+**Expected failure in 0.6.0:** `L126-takeover-with-unlinked-image.py` in test/knownbugs.
