@@ -81,8 +81,9 @@ func (o *oracle) noteSwap() {
 }
 
 // requireReadmittedCopy is rule 1 at the swap that lists id again: it durably has each write that it had missed.
+// A block of which the source has had no usable copy is bad there instead, and rule 1 checks its later reads.
 func (o *oracle) requireReadmittedCopy(id block.NodeID, b *blockState) {
-	if !o.hasStorageFault(id, b) && !o.hasStorageFault(id.Peer(), b) {
+	if !b.mayBeBad && b.lostAt == 0 && !o.hasStorageFault(id, b) && !o.hasStorageFault(id.Peer(), b) {
 		o.g.requireOnDisk("a readmitted copy", id, b.volume, b.index*block.Size, block.Size, anyWrite)
 	}
 }
