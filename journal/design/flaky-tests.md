@@ -59,3 +59,41 @@ Each of these failed once, and is unchanged, since a fix would loosen its limit 
 Four tests of `internal/guest` still inject their fault into a load of 3 s. None of them failed.
 
 `scripts/run-tests.sh` now runs four packages at once instead of six, which had used up `fs.aio-max-nr`. An expected failure has five attempts to show its bug instead of three.
+
+## The bug round after 0.5.0
+
+A model traced each failure below. [The changes of tests](test-changes-bug-round-flaky.md) are listed for a second reader.
+
+### Known at the start
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestBackupsOfALinuxGuest` | The test. The backup had passed its checks, and a guest had mounted the restored volume. The last `e2fsck` then read node b's raw image before the write-back of that guest's unmount | It waits for the write-back. With a write-back delay of 1 s, 2 of 2 runs failed before with CI's message, and 0 of 2 afterwards |
+| `TestSwitchoverRestartsOnlyTheVMsThatRan` | The product | [O821](../bugs/O821-switchover-misses-vm-that-just-ended.md) |
+| `TestPackagedDemo` | The load generator | [S822](../bugs/S822-abandoned-attaches-starve-client.md). The demo already waited for `WouldTakeOver` before its kill |
+| `MakePrimary`, and two other switchovers | The product | [S960](../bugs/S960-one-slow-witness-call-refuses-switchover.md), and beside it [O961](../bugs/O961-switchover-skips-migrations.md) |
+| `TestSlowThresholdListsSlowerRequests` | By reading, the test: on used images, a torn read of QEMU counts as data that was never written | New images. Not reproduced |
+| `TestOverwritesTakeNoThread` | By reading, `fs.aio-max-nr` | It waits for a context. Not reproduced |
+| `TestCampaignFindsADiskThatLosesWrites` | An unplanned takeover | A long `takeover_timeout`. Not reproduced |
+| `TestBlankReplacementNode` | Probably a kill during an unplanned resync | It waits for the sync. Not reproduced |
+| `TestForcedPromotionRestartsTheVMsThatItFences` | The product | Already fixed: [S500](../bugs/S500-fenced-vm-counts-as-current.md) |
+| `TestCommandsOnThePrimaryApplyToForwardedClients`, `TestConnectionFloodsLeaveGuestsRunning`, `TestOfflineVolumeOfRunningVMIsNotDeleted` | The tests | Already fixed |
+| Two tests of late images (O820), and `failing-syncs-primary` (S305) | The outdated replica | That has been deleted |
+| The four under "What remains" | Three needed injected pauses, and one a reused process ID | Unchanged |
+
+### New failures
+
+| Test | Failed | Cause | Fix |
+|---|---|---|---|
+| `TestPairRejoinsWithEverySecondBlockDirty` | Once in the repeated runs, once in CI, then 4 of 4 | The product | [S963](../bugs/S963-fragmented-resync-ends-slowly.md) |
+| `TestImport` | Once, with delays | The product | [O962](../bugs/O962-repeated-import-is-refused.md) |
+| `TestCommandsThatNeedNoDaemonAreAudited` | Once | The order of a map, since `volume complete` checks more | A fixed order, and no takeover. 8 of 8 passed |
+| `TestCampaignFindsADiskThatLosesWrites` | 1 of 2, on a slow disk | The product reported the planted fault first, probably through continuous verify, and the campaign waited for a status without problems | That wait accepts problems. A pause of 15 s after the fault did not reproduce it in 6 runs on tmpfs |
+| `TestFaultsHaveNoDataRace` | Once | A refused switchover. Its logs were deleted, so it is unknown whether S960 or an unplanned exclusion caused it | Both are handled |
+| `TestEveryFaultKeepsThePromises`, in `second-fault-on-rejoin-primary` | Once | Overload: six pairs shared 6 CPUs with three other packages, and heartbeats kept missing their 500 ms | None. The campaign then ran without other packages |
+| `TestVersionIsThatOfTheChangelogAndThePackage` | Twice | The changelog was ahead of the version for a while | The version was raised |
+
+### Limits of the machine
+
+A node on a disk takes 1,024 of the 65,536 of `fs.aio-max-nr`, and one on tmpfs none. So CI, which runs one package at a time on a disk, leaves room, and a node without a context uses threads.
+No failure pointed to loop devices, `/dev/shm`, ports or the files of an earlier run. `pid_max` is 32,768, so a reused process ID remains possible.

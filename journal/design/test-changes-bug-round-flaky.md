@@ -11,3 +11,4 @@
 | `TestBlankReplacementNode` | It waits until the pair is in sync before each kill | It expects a report of every block, which a resync would take for missed writes |
 | The campaign's `switchOver` | It waits until the pair is in sync. It is repeated only if it was refused before its start, and the pair has left the sync or its term | A busy machine excludes a node after 500 ms, and the refusal is then right. The campaign's other commands already did this, after any error |
 | `TestCampaignFindsADiskThatLosesWrites` | Its waits for an in-sync pair accept a status with problems | The product's continuous verify can report the planted fault first, and that problem never ends. The checkers must still find the same violation |
+| `TestCommandsThatNeedNoDaemonAreAudited` | Its commands have a fixed order, and its pair delays the takeover | It ranged over a map. `volume complete` now rightly fails after `accept-image`, and for an excluded node |

@@ -15,17 +15,21 @@ import (
 
 func TestCommandsThatNeedNoDaemonAreAudited(t *testing.T) {
 	t.Parallel()
-	p := pairtest.Start(t, 1, 1<<20, func(node *config.Node) { node.OnDemote = []string{"true"} })
+	p := pairtest.Start(t, 1, 1<<20, pairtest.DelayTakeover, func(node *config.Node) { node.OnDemote = []string{"true"} })
 	p.StopNodes(syscall.SIGTERM, pairtest.A)
-	for expected, arguments := range map[string][]string{
-		`succeeded" .*command=stop-vms`:                     {"vms", "stop"},
-		`succeeded" .*command=complete-images`:              {"volume", "complete"},
-		`succeeded" .*command=accept-image .*vm00.img`:      {"volume", "accept-image", p.GetImagePath(pairtest.A, "vm00")},
-		`failed" .*command=accept-image .*missing.* error=`: {"volume", "accept-image", p.GetPath(pairtest.A, "missing")},
+	// `volume complete` fails after a takeover, and after `volume accept-image`.
+	for _, test := range []struct {
+		expected  string
+		arguments []string
+	}{
+		{`succeeded" .*command=stop-vms`, []string{"vms", "stop"}},
+		{`succeeded" .*command=complete-images`, []string{"volume", "complete"}},
+		{`succeeded" .*command=accept-image .*vm00.img`, []string{"volume", "accept-image", p.GetImagePath(pairtest.A, "vm00")}},
+		{`failed" .*command=accept-image .*missing.* error=`, []string{"volume", "accept-image", p.GetPath(pairtest.A, "missing")}},
 	} {
-		command := p.StartCommand(pairtest.A, arguments...)
+		command := p.StartCommand(pairtest.A, test.arguments...)
 		command.AwaitExitCode()
-		require.Regexp(t, `level=AUDIT msg="command started" .*uid=\d+ pid=[1-9].*\n(.*\n)*.*level=AUDIT msg="command `+expected, command.ErrorOutput.String())
+		require.Regexp(t, `level=AUDIT msg="command started" .*uid=\d+ pid=[1-9].*\n(.*\n)*.*level=AUDIT msg="command `+test.expected, command.ErrorOutput.String())
 	}
 }
 
