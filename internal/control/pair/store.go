@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/replication"
 	"twindisk/internal/storage/replica"
@@ -126,7 +127,13 @@ func (p *Pair) updateLog() {
 	}
 	state.isSwitching = true
 	p.Go(func(t *task.Task) {
-		if state.isMirrored = &isMirrored; p.shared.Store.SetMirrored(t, isMirrored) != nil {
+		state.isMirrored = &isMirrored
+		err := p.shared.Store.SetMirrored(t, isMirrored)
+		if isMirrored && !faultpoint.IsActive("sole-node-keeps-unmirrored-batches") {
+			// The earlier batches had one file, so their copies repeat its damage. After an error, the ring's pressure retires them.
+			_ = p.shared.Store.RetireEntries(t)
+		}
+		if err != nil {
 			state.isMirrored = nil
 			t.Sleep(storeRetryDelay)
 		}

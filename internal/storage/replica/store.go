@@ -295,6 +295,16 @@ func (s *Store) Checkpoint(t *task.Task) error {
 	})
 }
 
+// RetireEntries is Checkpoint for all entries so far, of which the files may hold damaged copies. A provisional store has just read them.
+func (s *Store) RetireEntries(t *task.Task) error {
+	return s.runLocked(t, func(t *task.Task) error {
+		if s.phase != storeStarted || s.mustKeepEntries() {
+			return nil
+		}
+		return s.checkpointLocked(t, false)
+	})
+}
+
 // ErasePayloads overwrites the payloads of the closed replicas in the log's files. It may write twice the ring's size.
 func (s *Store) ErasePayloads(t *task.Task) error {
 	return t.Call(s.log.Scheduler, func(t *task.Task) error {
