@@ -161,6 +161,25 @@ func TestRejoinListsAbsentImage(t *testing.T) {
 	}
 }
 
+// The start creates a blank image in the empty mount point, before it learns of the promotion.
+func TestRejoinListsImageThatStartHasReplaced(t *testing.T) {
+	runPayloadScenario(t, func(c *scenario) {
+		c.takeIdleSnapshot(c.secondary)
+		c.excludeSecondary()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 32))
+		c.promoteSecondary()
+		hideImage(c.Hosts[c.primary].Disk, coldPath)
+		for range 2 {
+			c.crash(c.primary)
+			c.start(c.primary)
+			c.awaitComparison(c.primary)
+			c.RunFor(5 * time.Second)
+			require(c.getStatus(c.primary).Replica == membership.Diverged, "the node has rejoined without a command")
+			c.requireListedBlocks(c.primary, coldVolume, rangeset.Range{Count: coldBlockCount})
+		}
+	})
+}
+
 func TestCompletionFailsOnExcludedNode(t *testing.T) {
 	runPayloadScenario(t, func(c *scenario) {
 		logged := c.logColdBlock(0)

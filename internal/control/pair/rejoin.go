@@ -162,7 +162,7 @@ func (p *Pair) listUnwrittenBlocks(t *task.Task, image catalog.DiscardedImage) (
 	return blocks, err
 }
 
-// compareImage skips a blank image. One that the primary has no copy of differs as a whole.
+// compareImage skips a blank image that is known to be the one that guests have used. One that the primary has no copy of differs as a whole.
 func (p *Pair) compareImage(t *task.Task, s *session, image catalog.DiscardedImage, runOp catalog.ImageReader,
 	onChunk func(*rangeset.Set, int64),
 ) error {
@@ -175,6 +175,9 @@ func (p *Pair) compareImage(t *task.Task, s *session, image catalog.DiscardedIma
 	}
 	own.Size = min(image.Size, measurement.Offset/block.Size*block.Size)
 	if catalog.IsImageBlank(t, own.RunOp, own.Size) {
+		if v := p.findVolume(image.Entry.ID); v != nil && v.mayHaveOtherImage() {
+			return fmt.Errorf("the blank image of volume %s may stand in for one that is not mounted", image.Entry.Name)
+		}
 		return nil
 	}
 	if !image.IsOverwritten {
@@ -183,6 +186,11 @@ func (p *Pair) compareImage(t *task.Task, s *session, image catalog.DiscardedIma
 	return own.Compare(t, p.options.Random, func(t *task.Task, request rejoin.Request) (rejoin.Chunk, error) {
 		return readChunkProcedure.Call(t, s.Connection, chunkRequest{image.Entry.ID, request})
 	}, onChunk)
+}
+
+// mayHaveOtherImage reports that the node has replaced the image, as a start does with a missing one. RolledBack hides that.
+func (v *volume) mayHaveOtherImage() bool {
+	return !v.IsCurrent() && !v.IsIncomplete() && !faultpoint.IsActive("rejoin-trusts-replaced-blank-image")
 }
 
 func (p *Pair) reportDifferences(volume string, differences *rangeset.Set) {
