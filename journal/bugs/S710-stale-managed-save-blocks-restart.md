@@ -10,4 +10,6 @@ A domain was saved on one node, and later booted on the other. After a failover,
 
 **Test:** `TestOnlyAStaleManagedSaveIsReplacedByABoot`.
 
+Under load, libvirt's error lacked QEMU's log in one of the first five runs of that test, which had assumed that it never does. The save then stays until the node repeats the start, and the test now does the same.
+
 **Left:** until then, the save's definition makes libvirt refuse a migration of that domain to this node, unless the file has a UUID. Nothing proves there that the save is stale, so the guide names the command.

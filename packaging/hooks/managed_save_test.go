@@ -93,13 +93,24 @@ func TestOnlyAStaleManagedSaveIsReplacedByABoot(t *testing.T) {
 	h := startPerVMHost(t, formatNBDDomain)
 	h.createManagedSave()
 	h.node.reasons <- token.AttachedToVM
-	h.requireFailedStart(string(token.AttachedToVM))
+	h.requireFailedStart("Failed to start domain")
+	require.Empty(t, h.node.reasons)
 	h.requireEvent("promote")
 	require.Len(t, h.node.payloadRecorder, 1)
 
 	h.createManagedSave()
-	h.node.reasons <- token.StaleSave
-	require.Contains(t, h.requireEvent("promote"), "removing the managed save of domain web")
+	// If QEMU exits while libvirt enters its monitor, the error lacks QEMU's log. The node repeats such a start.
+	for attemptCount := 1; ; attemptCount++ {
+		h.node.reasons <- token.StaleSave
+		output, err := h.runEvent("promote")
+		require.Empty(t, h.node.reasons, output)
+		if err == nil {
+			require.Contains(t, output, "removing the managed save of domain web")
+			break
+		}
+		require.NotContains(t, output, string(token.StaleSave))
+		require.Less(t, attemptCount, 20, output)
+	}
 	require.Len(t, h.node.payloadRecorder, 1)
 	h.requireState("running")
 }
