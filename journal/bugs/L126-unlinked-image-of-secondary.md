@@ -13,5 +13,3 @@
 **Test.** `TestPrimaryKnowsThatSecondarysImageIsUnlinked`.
 
 **Open,** and reproduced by a model that wrote none of the code. After that takeover, guests' flushed writes go to the unlinked file, and the node's next stop loses them: 100 of 100 blocks, in 5 of 5 runs.
-
-**Expected failure in 0.6.0:** `L126-takeover-with-unlinked-image.py` in test/knownbugs.

@@ -3,23 +3,13 @@
 
 Expected: the guest's writes complete. --control spares the fd-store.
 """
-import glob
-import os
-import signal
 import time
 
 from guest_vm import Guest, build_initramfs, build_vhost_arguments
 from pair_harness import MIB, Pair, poll_until, record_violation, run_main
-from scenario_helpers import IS_CONTROL, log_status
+from scenario_helpers import IS_CONTROL, kill_fd_store, log_status
 
 GUEST_SCRIPT = 'echo booted; while read name; do echo data | dd of=/dev/vda conv=fsync && echo "synced $name"; done'
-
-
-def open_fd_store(node):
-    """Return a pidfd of the fd-store that node's daemon has started."""
-    child_pids = [int(pid) for path in glob.glob(f"/proc/{node.process.pid}/task/*/children") for pid in open(path).read().split()]
-    (pid,) = [pid for pid in child_pids if "fd-store" in open(f"/proc/{pid}/cmdline").read()]
-    return os.pidfd_open(pid)
 
 
 def run_scenario():
@@ -32,10 +22,8 @@ def run_scenario():
     guest.send_line("before")
     guest.wait_for_line("synced before")
     guest.run_monitor_command("stop")
-    store_fd = open_fd_store(pair.a)
-    pair.a.process.send_signal(signal.SIGSTOP)
     if not IS_CONTROL:
-        signal.pidfd_send_signal(store_fd, signal.SIGKILL)
+        kill_fd_store(pair.a)
     pair.a.kill_process()
     pair.a.start_process()
     pair.a.wait_serving()

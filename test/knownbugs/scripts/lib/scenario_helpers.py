@@ -1,6 +1,9 @@
 """Steps that several scripts share. Requires root."""
 import ctypes
+import glob
+import os
 import shutil
+import signal
 import subprocess
 import sys
 
@@ -26,6 +29,14 @@ def clear_run_directory(*daemons):
     """Remove the state that a reboot removes."""
     for daemon in daemons:
         shutil.rmtree(f"{daemon.directory}/volatile", ignore_errors=True)
+
+
+def kill_fd_store(node):
+    """Stop node's daemon with SIGSTOP, so that it cannot replace its fd-store, and kill the fd-store."""
+    child_pids = [int(pid) for path in glob.glob(f"/proc/{node.process.pid}/task/*/children") for pid in open(path).read().split()]
+    (pid,) = [pid for pid in child_pids if "fd-store" in open(f"/proc/{pid}/cmdline").read()]
+    node.process.send_signal(signal.SIGSTOP)
+    os.kill(pid, signal.SIGKILL)
 
 
 def is_healthy(node):
