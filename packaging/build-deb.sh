@@ -21,6 +21,7 @@ install -D -m 644 systemd/sysusers.conf "$root/usr/lib/sysusers.d/twindisk.conf"
 install -D -m 644 systemd/tmpfiles.conf "$root/usr/lib/tmpfiles.d/twindisk.conf"
 install -D -m 644 -t "$root/usr/share/twindisk" monitoring/{alerts.yml,dashboard.json} hooks/example.args
 (cd ../docs && find . \( -name '*.md' -o -name '*.yaml' \) -exec install -D -m 644 {} "$root/usr/share/doc/twindisk/{}" \;)
+install -m 644 ../README.md "$root/usr/share/doc/twindisk" # It lists the known issues.
 install -d "$root/etc/twindisk"
 install -D -m 644 -t "$root/etc/apparmor.d/abstractions/libvirt-qemu.d" apparmor/twindisk
 for completion in bash:bash-completion/completions/twindisk zsh:zsh/vendor-completions/_twindisk fish:fish/vendor_completions.d/twindisk.fish; do

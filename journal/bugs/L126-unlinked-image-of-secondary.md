@@ -8,8 +8,11 @@
 
 **Fix.** The health names the image. The primary's `status` has a problem, and `switchover` is refused on both nodes.
 
-**Left.** The node looks at its paths every 10 s, so a switchover in that time passes, and `status` then has the problem. The secondary still takes over from a dead primary, because its open file is then the only copy.
+**The same after a takeover.** That fix left the secondary free to take over from a dead primary, since its open file is then the only copy. A model that wrote none of the code then showed the loss: the survivor acknowledged 100 blocks into the unlinked file, and its stop lost them all.
+Now a node checks its paths before it serves alone, and fails each write to such a volume while it has no peer. Reads go on, and the excluded node still has every acknowledged write. Copying the open file at the stop was rejected, since a crash would still lose it.
 
-**Test.** `TestPrimaryKnowsThatSecondarysImageIsUnlinked`.
+**Cost.** That volume's guest gets I/O errors while the pair is degraded.
 
-**Open,** and reproduced by a model that wrote none of the code. After that takeover, guests' flushed writes go to the unlinked file, and the node's next stop loses them: 100 of 100 blocks, in 5 of 5 runs.
+**Left.** A node that already serves alone looks at its paths only every 10 s. Writes that are in flight when it loses its peer are still acknowledged.
+
+**Tests.** `TestPrimaryKnowsThatSecondarysImageIsUnlinked`, and `TestSoleNodeAcknowledgesNoWriteToUnlinkedImage`, which fails without the second fix.

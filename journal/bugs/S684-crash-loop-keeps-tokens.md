@@ -6,7 +6,7 @@
 
 **Cause.** Each process contacted the peer before it failed, by progress notices, and often by an answered heartbeat.
 
-**Fix.** The run directory counts consecutive unfinished starts. After three, a node with VMs waits for `takeover_timeout` and `peer_timeout` before its next contact, and the peer sees an ordinary dead node.
+**Fix.** The run directory counts consecutive unfinished starts. After three, and once they have lasted for `takeover_timeout` (S1070), a node with VMs waits for `takeover_timeout` and `peer_timeout` before its next contact, and the peer sees an ordinary dead node.
 The proposed limit at the receiver was not built: it may ignore notices, but not a heartbeat that it answers, since that renews the sender's lease.
 
 **Test.** `TestVolumeOfANodeThatFailsEachStartIsReleased` fails without the fix.

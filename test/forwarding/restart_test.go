@@ -52,6 +52,23 @@ func TestVolumeOfANodeThatFailsEachStartIsReleased(t *testing.T) {
 	})
 }
 
+func TestFailedStartsWithinTakeoverTimeoutCauseNoPause(t *testing.T) {
+	f := startFixture(t, 1, pairtest.DelayTakeover)
+	primary := f.AwaitInSync()
+	disk := f.openDisk(f.getTarget(primary, client.VhostUser, "vm00"), client.Options{ReconnectTimeout: pairtest.WaitTimeout})
+	f.KillNodes(primary)
+	settings, path := f.LoadConfig(primary), f.GetPath(primary, "node.toml")
+	f.configureOccupiedAddress(primary, func(node *config.Node, address string) { node.ListenAddress = address })
+	for range 5 {
+		output, err := exec.CommandContext(t.Context(), f.Executable, "node", "--config", path).CombinedOutput()
+		require.Error(t, err)
+		require.NotContains(t, string(output), "so this one waits")
+	}
+	require.NoError(t, config.Save(path, settings))
+	f.StartNodes(primary)
+	f.RequireContent(primary, "vm00", 512, f.writeData(disk, 1))
+}
+
 func TestForwardingNodeRejoinsOnceItsDirectoryIsBack(t *testing.T) {
 	f := startFixture(t, 1)
 	disk := f.openDisk(f.getTarget(nodeA, client.VhostUser, "vm00"), client.Options{ReconnectTimeout: pairtest.WaitTimeout})

@@ -69,3 +69,6 @@ func (c *bootClock) calibrate() time.Duration {
 		}
 	}
 }
+
+// GetBootTime returns what Loop.Now does, for a caller without a loop.
+func GetBootTime() time.Duration { return systemClock.read() }

@@ -80,11 +80,12 @@ func (p *Pair) runDeferredComparisons(t *task.Task) {
 }
 
 // checkImageLinks notices image files that were removed, or replaced by a rename, while they are open.
-// The node carries on with the open file, which may be the only copy. A restart loses it.
+// The node carries on with the open file, which may be the only copy. A restart loses it, so it takes no write without the peer.
 func (p *Pair) checkImageLinks(t *task.Task) {
 	for _, v := range p.listVolumes() {
 		// An offline volume has no open file whose content a restart could lose.
 		v.isUnlinked = !v.IsOffline() && p.catalog.IsImageUnlinked(t, v.entry, v.imagePath)
+		v.IsUnlinked.Store(v.isUnlinked)
 	}
 	// Stop closes the volumes only after its own check, which a slower one must not undo.
 	isOutdated := p.stopping && p.machine.GetState().IsOutdatedAfterRestart

@@ -103,7 +103,7 @@ func (p *Pair) addVolumeFaults(status *admin.Status) {
 		}
 		if v.isUnlinked {
 			status.Problems = append(status.Problems, fmt.Sprintf(
-				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
+				"%s was removed or replaced, so a restart loses its content, and writes fail without the peer: move it back, or restart this node once its peer is in sync", v.imagePath))
 		}
 		if v.allocationErr != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf(

@@ -77,6 +77,7 @@ func (p *Pair) syncForFailover(t *task.Task) error {
 	if faultpoint.IsActive("skip-sync-before-exclusion") {
 		return nil
 	}
+	p.checkImageLinks(t)
 	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Disconnect(t) })
 }
 

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"time"
 	"unsafe"
 
 	"twindisk/internal/base/delay"
+	"twindisk/internal/base/eventloop"
 	"twindisk/internal/serve/forward"
 )
 
@@ -18,6 +20,8 @@ type runState struct {
 	unfinishedStartCount uint64
 	// storelessStartCount counts the starts without a store since the latest one with it.
 	storelessStartCount uint64
+	// firstUnfinishedStartAt dates the first of the unfinished starts, on the boot clock.
+	firstUnfinishedStartAt time.Duration
 }
 
 func (n *node) openRunState() (*runState, error) {
@@ -39,7 +43,9 @@ func (n *node) openRunState() (*runState, error) {
 // pauseCrashLoop precedes the first contact with the peer. Each contact keeps the tokens of this node's VMs, so a
 // daemon that fails each start must fall silent for long enough that the peer restarts them.
 func (n *node) pauseCrashLoop(ctx context.Context) error {
-	if count := n.runState.unfinishedStartCount; count >= maxUnfinishedStartCount && n.hasRecordedVMs() {
+	// The unit restarts a daemon every 100 ms, and a fault that ends within takeover_timeout must cost no VM.
+	hasLasted := eventloop.GetBootTime() > n.runState.firstUnfinishedStartAt+n.config.TakeoverTimeout
+	if count := n.runState.unfinishedStartCount; count >= maxUnfinishedStartCount && hasLasted && n.hasRecordedVMs() {
 		duration := n.config.TakeoverTimeout + n.config.PeerTimeout
 		n.logger.Error("the latest starts have failed, so this one waits, and the peer may restart the VMs",
 			"failed_count", count, "duration", duration)
@@ -48,6 +54,8 @@ func (n *node) pauseCrashLoop(ctx context.Context) error {
 		}
 		n.runState.unfinishedStartCount = 0
 	}
-	n.runState.unfinishedStartCount++
+	if n.runState.unfinishedStartCount++; n.runState.unfinishedStartCount == 1 {
+		n.runState.firstUnfinishedStartAt = eventloop.GetBootTime()
+	}
 	return nil
 }

@@ -126,6 +126,8 @@ func (v *Volume) startOperation(op *operation) {
 		v.locks.Lock(&op.lock, op.header.Blocks)
 	case op.request.Op == block.OpExtents:
 		v.Go(func(t *task.Task) { v.listExtents(t, op) })
+	case v.link == nil && !op.isFlush() && v.IsUnlinked.Load():
+		v.complete(op, block.ErrIO) // No other copy would have the write.
 	default:
 		// The order in which operations reach the primary defines the epochs. A flush
 		// therefore waits until earlier writes, which may wait for a lock, are there.

@@ -157,6 +157,9 @@ type Volume struct {
 	// keptDigests identifies the contents that repairs have put into the quarantine. A repair that fails is repeated without end.
 	keptDigests map[xxh3.Uint128]bool
 
+	// IsUnlinked means that the image's path no longer leads to the open file, so a restart loses that. Any goroutine may set it.
+	IsUnlinked atomic.Bool
+
 	// activeCount counts started operations and tasks, and changed announces their end.
 	activeCount, peerRequestCount int
 	changed                       task.Condition
