@@ -28,7 +28,7 @@ func (n flappingNode) ScanVolume(t *task.Task, c *peer.Connection, id uint64, sp
 		}
 		return errPeerConnected
 	}
-	nextReset := (n.fixture.Now()/resetInterval + 1) * resetInterval
+	nextReset := n.fixture.Now().Truncate(resetInterval) + resetInterval
 	for remainingBytes := spec.Blocks.Intersect(n.data).Count * block.Size; remainingBytes > 0; remainingBytes -= fixedRate {
 		stepBytes := min(remainingBytes, fixedRate)
 		if t.Sleep(time.Duration(stepBytes) * time.Second / fixedRate); n.fixture.Now() >= nextReset {
