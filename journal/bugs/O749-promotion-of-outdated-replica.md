@@ -1,6 +1,6 @@
 # O749: a promotion served an outdated replica without a report
 
-**Found by** a model that wrote none of the code, on a9d18a25. **State:** fixed.
+**Found by** a model that wrote none of the code, on a9d18a25. **State:** partly fixed.
 
 **How it showed.** One image of a listed node had missed 256 flushed blocks. After an outage the node was promoted, and served their old content. Neither the prompt nor a report said that writes were lost.
 
@@ -11,3 +11,7 @@
 **Not done.** Such a report for each volume of an excluded node. The node cannot know which volumes were written since.
 
 **Test.** `TestPromotionReportsOnlyReplicaThatIsKnownToLackWrites`.
+
+**Open,** since the original script still fails: only the prompt warns of the missed writes, and no report names them.
+
+**Expected failure:** `O749-promotion-serves-missed-blocks-unreported.py` in test/knownbugs.
