@@ -9,3 +9,6 @@ Both follow from [L741](../bugs/L741-complete-accepts-outdated-image.md): the co
 
 Since [L1000](../bugs/L1000-old-data-directory-retires-shared-log.md), a stop before table A stores no state, so `TestCleanStopBeforeReplayCausesNoReport` passes even with the fault point `clean-stop-with-incomplete-image`.
 That test stays. The fault point now names the new `TestCleanStopAfterFailedWriteBackCausesNoReport`.
+
+A second model found two changes looser than they had to be, and both now follow its remedy. The campaign allows that error for one node at most, and only as the last line.
+The simulator lets a rejoin complete a kept image from its log, but not with a payload that is older than the image's valid block.

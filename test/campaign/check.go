@@ -218,9 +218,15 @@ func (p *pair) checkCompletedImages(isForced, mayBeExcluded bool, nodes ...*node
 				command.Args = append(command.Args, "--force")
 			}
 			const exclusion = "the images have this node's logged writes, but may lack later ones: this node is excluded"
-			if output, err := command.CombinedOutput(); err != nil && (!mayBeExcluded || !strings.Contains(string(output), exclusion)) {
+			output, err := command.CombinedOutput()
+			if err == nil {
+				return nil
+			}
+			lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+			if !mayBeExcluded || !strings.Contains(lines[len(lines)-1], exclusion) { // Any further error has a line of its own.
 				return fmt.Errorf("%w: %s", err, output)
 			}
+			mayBeExcluded = false // Its peer is listed.
 			return nil
 		})
 	}

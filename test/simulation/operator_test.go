@@ -173,9 +173,14 @@ func (r *checkedRun) readKeptBlocks(id block.NodeID) (contents [][]byte) {
 
 // listKeptPayloads is readKeptBlocks for the writes in the log of id, with which a rejoin completes the images. Other blocks are nil.
 func (r *checkedRun) listKeptPayloads(id block.NodeID) (payloads [][]byte) {
+	contents := r.readKeptBlocks(id)
 	for _, name := range r.keptVolumes {
 		for _, b := range r.oracle.blocks[name] {
-			payloads = append(payloads, bytes.Clone(r.getPayload(id, name, b.index)))
+			payload := bytes.Clone(r.getPayload(id, name, b.index))
+			if !r.oracle.isValid(b, payload) && r.oracle.isValid(b, contents[len(payloads)]) {
+				payload = nil // It is from a restored log, and must not replace a later write.
+			}
+			payloads = append(payloads, payload)
 		}
 	}
 	return payloads

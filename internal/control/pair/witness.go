@@ -77,7 +77,13 @@ func (p *Pair) syncForFailover(t *task.Task) error {
 	if faultpoint.IsActive("skip-sync-before-exclusion") {
 		return nil
 	}
-	p.checkImageLinks(t)
+	var isChecked bool
+	p.Go(func(t *task.Task) {
+		p.checkImageLinks(t)
+		isChecked = true
+		p.changed.Notify()
+	})
+	p.waitFor(t, p.options.PeerTimeout, func() bool { return isChecked }) // One path that hangs must not stop every volume.
 	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Disconnect(t) })
 }
 

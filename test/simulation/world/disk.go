@@ -43,6 +43,8 @@ type Disk struct {
 	OnApply func(path string, op *store.Op)
 	// GetExtraDelay, if set, returns a delay that precedes the effect of op.
 	GetExtraDelay func(path string, op *store.Op) time.Duration
+	// StatDelays holds the time that a Stat of each path takes in addition.
+	StatDelays map[string]time.Duration
 	// OnTear, if set, receives each block that a power loss has torn, in no fixed order.
 	OnTear func(path string, index int64)
 	// Observer is like OnApply, and precedes it. It is reserved for the checker of a run.

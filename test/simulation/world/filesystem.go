@@ -138,6 +138,7 @@ func (f fileSystem) Rename(oldPath, newPath string) error {
 // Stat gives an identity that follows the inode, not the path.
 func (f fileSystem) Stat(path string) (info store.Info, err error) {
 	err = f.run("stat", path, func(disk *Disk) (err error) {
+		disk.world.blockedTime += disk.StatDelays[path]
 		info, err = disk.Stat(path)
 		return err
 	})
