@@ -12,3 +12,6 @@ That test stays. The fault point now names the new `TestCleanStopAfterFailedWrit
 
 A second model found two changes looser than they had to be, and both now follow its remedy. The campaign allows that error for one node at most, and only as the last line.
 The simulator lets a rejoin complete a kept image from its log, but not with a payload that is older than the image's valid block.
+
+Since S652 an exclusion causes a checkpoint. In 14 of 200 seeds of `TestPromotionServesNoBlockWhoseChecksumIsLost` that followed the test's write, so the checksum was not lost, and the block was rightly served.
+The test now writes a second later. Its assertions are unchanged.

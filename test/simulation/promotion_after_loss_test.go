@@ -92,6 +92,7 @@ func TestPromotionServesNoBlockWhoseChecksumIsLost(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createColdVolume()
 		c.excludeSecondary()
+		c.RunFor(time.Second) // The exclusion's checkpoint must not store the write's checksum.
 		disk := c.Hosts[c.primary].Disk
 		backup := disk.TakeSnapshot()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, loggedBlockCount))
