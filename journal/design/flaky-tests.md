@@ -97,3 +97,14 @@ A model traced each failure below. [The changes of tests](test-changes-bug-round
 
 A node on a disk takes 1,024 of the 65,536 of `fs.aio-max-nr`, and one on tmpfs none. So CI, which runs one package at a time on a disk, leaves room, and a node without a context uses threads.
 No failure pointed to loop devices, `/dev/shm`, ports or the files of an earlier run. `pid_max` is 32,768, so a reused process ID remains possible.
+
+### Counts
+
+The runs had 6 CPUs, on a machine with a load average of 90 to 210, and the code changed between them. **No package has had five runs on the final code.**
+
+| Runs | Result |
+|---|---|
+| Whole packages in random order, on four commits | 6 of 205 failed, all listed above. Of the packages under `test/`, each that ran had one to three runs, and `storecontract` none |
+| 11 system packages once, with a write-back delay of 400 ms and each release of a connection delayed by 100 ms | Only `TestImport` failed |
+| 37 new tests of the system packages, three times each with those delays | None failed |
+| CI at fe645a2f, beside other load | Failed after 1,464 s: S963, and five other tests, which were not traced here |
