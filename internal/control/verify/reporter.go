@@ -71,6 +71,8 @@ type Reporter struct {
 	storeErr error
 	// latestTime is the latest time of any report or resolution that this node knows.
 	latestTime time.Time
+	// sharedConnection is the latest one on which the stored reports were sent.
+	sharedConnection *peer.Connection
 
 	acknowledgedUntil   time.Time
 	acknowledgementLock task.Mutex
@@ -142,7 +144,16 @@ func (r *Reporter) AddReports(reports []divergence.Report) {
 		reports[index].Time = r.assignTime(reports[index].Time)
 	}
 	r.queueReports(reports)
-	sendReports(r.options.GetConnection(), reports)
+	c := r.options.GetConnection()
+	if c != nil && c != r.sharedConnection { // Otherwise the peer would take the repeat of a stored report for a new one.
+		r.sendStoredReports(c)
+	}
+	sendReports(c, reports)
+}
+
+func (r *Reporter) sendStoredReports(c *peer.Connection) {
+	r.sharedConnection = c
+	sendReports(c, r.log.ListSpans())
 }
 
 // StoreProvisional stores the reports of ranges that are about to be repaired, so that a crash cannot
@@ -185,7 +196,7 @@ func (r *Reporter) ShareReports(c *peer.Connection) {
 	r.options.Tasks.Go(func(t *task.Task) {
 		// A report that was queued before the connection existed has not been sent.
 		r.AwaitStored(t)
-		sendReports(c, r.log.ListSpans())
+		r.sendStoredReports(c)
 		r.shareAcknowledgement(c)
 	})
 }
