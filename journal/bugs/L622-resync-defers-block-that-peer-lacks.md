@@ -10,4 +10,4 @@
 
 **Not done.** A second guard in `finishComparison`, to defer only if both nodes are listed. Under an open record, no last attempt beside an unlisted peer postpones any more, so it would be dead code.
 
-**Test.** `TestReadmittedNodeHasBlockUnderUndecidedRecord`. The oracle now also checks the class of this bug in every random run: at each swap that lists a node again, its durable image or log must hold every write that it had missed (`requireReadmittedCopy`).
+**Test.** `TestReadmittedNodeHasBlockUnderUndecidedRecord`. The oracle now also checks the class of this bug in every random run: at each swap that lists a node again, its durable image or log must hold every write that it had missed (`requireReadmittedCopy`). That check skips blocks that may be bad, and so does not catch the fault point `readmit-without-volatile-block`. Only the test's last read does.

@@ -108,3 +108,13 @@ The runs had 6 CPUs, on a machine with a load average of 90 to 210, and the code
 | 11 system packages once, with a write-back delay of 400 ms and each release of a connection delayed by 100 ms | Only `TestImport` failed |
 | 37 new tests of the system packages, three times each with those delays | None failed |
 | CI at fe645a2f, beside other load | Failed after 1,464 s: S963, and five other tests, which were not traced here |
+
+### Full CI runs
+
+| Commit | Result | Failures and their causes |
+|---|---|---|
+| fe645a2f | Failed after 1,464 s, beside other load | `TestPairRejoinsWithEverySecondBlockDirty`: S963. `TestRandomImageFailures` and `TestRandomBackupsBesideFailedImage`: reads beside a failing image, which e305d535 and its neighbors had fixed meanwhile. `TestRandomLossOfMetadataOnBothNodes`: the check predated L748. The fault point `clean-stop-with-incomplete-image`: its test no longer met it after L1000. `TestSoleNodeServesOnceRebootedWitnessIsConfirmed`: the audit records of O753 were in the compared output |
+| 71c87acb, only the simulator and the fault points | Failed | `TestPromotionServesNoBlockWhoseChecksumIsLost`: since S652 [its set-up](test-changes-bug-round-commands.md) could miss its state |
+| fce70ab2 | Failed | `TestBlockHistories`: [O1110](../bugs/O1110-repeat-overtakes-its-report.md). `TestDegradedPairWaitsForConfirmationAtEmptiedWitness`: the repair of the test above had dropped the command's warnings from the output |
+
+Each change of the core gives every seed another schedule. So a scripted test whose outcome depends on a race fails only after some unrelated commit, as two of these did.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,14 +26,13 @@ func requireWait(t *testing.T, p *pairtest.Pair, node block.NodeID, command stri
 	require.False(t, pollUntil(refusalDuration, func() bool { return p.GetStatus(nodeA).Serving || p.GetStatus(nodeB).Serving }))
 }
 
+// confirmWitness returns the standard output and error, without the two audit records.
 func confirmWitness(t *testing.T, p *pairtest.Pair) (output string) {
-	var errorOutput strings.Builder
-	command := exec.Command(p.Executable, "fleet", "confirm-witness", "--config", provision.Fleet(p.Directory).OperatorConfigPath())
-	command.Stderr = &errorOutput
-	text, err := command.Output()
-	require.NoError(t, err, "%s%s", text, &errorOutput)
-	require.Regexp(t, `^(.* level=AUDIT .*\n){2}$`, errorOutput.String())
-	return string(text)
+	text, err := exec.Command(p.Executable, "fleet", "confirm-witness", "--config", provision.Fleet(p.Directory).OperatorConfigPath()).CombinedOutput()
+	require.NoError(t, err, "%s", text)
+	auditRecord := regexp.MustCompile(`.* level=AUDIT .*\n`)
+	require.Len(t, auditRecord.FindAll(text, -1), 2, "%s", text)
+	return auditRecord.ReplaceAllString(string(text), "")
 }
 
 func TestSoleNodeServesOnceRebootedWitnessIsConfirmed(t *testing.T) {
