@@ -13,3 +13,5 @@
 **Cost.** Up to seven further syncs of each volume that such a resync has written. The first attempt of each process of the primary keeps only the periodic checkpoint.
 
 **In 0.5.0** the script nearly failed again, because an image took [one allocating write for each commit](../design/resync.md#one-allocating-write-for-each-commit).
+
+**It shows again on a busy host.** On 63f84316 the script failed beside eleven others, with 53 attempts that each started with all 1,024 MiB, and then passed beside about eight. a9d18a25 failed in that second run. The cause is not traced.
