@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs a pair with 40 x 100 GB of non-zero, checksummed data. It needs root, 20 GB in DIRECTORY for the
-# checksum tables and logs, and memory for twice TOUCHED. Every image consists of reflinks to one random
+# Runs a pair with 40 x 100 GB of non-zero, checksummed data. It needs root, and memory for twice TOUCHED
+# and for 20 GB of checksum tables and logs, which each node has on a loop device of its own. Every image consists of reflinks to one random
 # seed file, on XFS on loop devices in memory, so only the blocks that guests write take space.
 #
 # Usage: full-size.sh up|alias|load|cycle|down DIRECTORY
@@ -31,6 +31,24 @@ trap '[[ -z $guest_pid ]] || kill "$guest_pid"' EXIT
 
 list_volumes() { seq --format 'vm%02g' 0 $((VOLUMES - 1)); }
 
+# set_write_cache MODE sets the cache mode of the pair's loop devices. It outlasts their attachment.
+set_write_cache() {
+  local mount_point
+  for mount_point in "$run_directory"/{images,data}-*; do
+    echo "$1" >"/sys/dev/block/$(stat --format %Hd:%Ld "$mount_point")/queue/write_cache"
+  done
+}
+
+# create_data_directory NODE
+create_data_directory() {
+  local data_directory=$run_directory/data-$1 backing_file=$run_directory/memory/data-$1.img
+  truncate --size 32G "$backing_file"
+  mkfs.ext4 -q -T largefile -E lazy_itable_init=0,lazy_journal_init=0 "$backing_file"
+  mount --mkdir -o loop "$backing_file" "$data_directory"
+  sed -i "s|^data_directory.*|data_directory = '$data_directory'|" "$run_directory/pair0/$1/node.toml"
+  ln --symbolic "$(mktemp --directory --tmpdir="$run_directory/memory")" "$data_directory/volumes"
+}
+
 # create_file_system NAME mounts images-NAME, with a template image in it.
 create_file_system() {
   local images=$run_directory/images-$1 backing_file=$run_directory/memory/$1.img offset
@@ -45,7 +63,7 @@ create_file_system() {
 }
 
 run_up() {
-  local index=0 volume node images paths pid adoption_pids=()
+  local index volume node images paths pid adoption_pids=()
   [[ ! -e $run_directory ]] || exit_with_error "DIRECTORY $run_directory exists"
   "$twindisk" cluster up --dir "$run_directory" --volumes 0
   "$twindisk" cluster down --dir "$run_directory"
@@ -53,15 +71,16 @@ run_up() {
   head --bytes "$SEED_BYTES" /dev/urandom >"$run_directory/memory/seed"
   configure_nodes "$run_directory/memory"
   for node in a b; do
-    rm -rf -- "$run_directory/pair0/$node/volumes"
-    ln --symbolic "$(mktemp --directory --tmpdir="$run_directory/memory")" "$run_directory/pair0/$node/volumes"
+    create_data_directory "$node"
+    for ((index = 0; index < FILE_SYSTEM_COUNT; index++)); do create_file_system "$node$index"; done
   done
+  set_write_cache 'write through'
+  index=0
   "$twindisk" cluster up --dir "$run_directory" --volumes 0
   for volume in $(list_volumes | sed "${data_volume_count}q"); do
     paths=()
     for node in a b; do
       images=$run_directory/images-$node$((index % FILE_SYSTEM_COUNT))
-      [[ -d $images ]] || create_file_system "$node$index"
       cp --reflink=always "$images/template" "$images/$volume.img"
       paths+=("--path-$node" "$images/$volume.img")
     done
@@ -80,6 +99,7 @@ run_up() {
 run_alias() {
   local images backing_file inode commands
   "$twindisk" cluster down --dir "$run_directory"
+  set_write_cache 'write back'
   for images in "$run_directory"/images-*; do
     backing_file=$run_directory/memory/${images##*-}.img commands=()
     for inode in $(stat --format %i -- "$images"/*.img); do commands+=(-c "inode $inode" -c 'write v3.reflink 0'); done
@@ -87,6 +107,7 @@ run_alias() {
     xfs_db -x "${commands[@]}" "$backing_file" >/dev/null
     mount -o loop "$backing_file" "$images"
   done
+  set_write_cache 'write through'
   ln --symbolic memory/seed "$run_directory/pattern"
   "$twindisk" cluster up --dir "$run_directory" --volumes 0
 }
@@ -108,13 +129,13 @@ wait_for_guests() {
   guest_pid=
 }
 
-# print_sample prints, as JSON, each node's anonymous memory, the counters of the disk that holds the metadata, and the CPU time that a hypervisor has withheld.
+# print_sample prints, as JSON, each node's anonymous memory, the counters of the disk that holds the primary's metadata, and the CPU time that a hypervisor has withheld.
 print_sample() {
   local node fields memory_kib=()
   for node in a b; do
     memory_kib+=("$(awk '$1 == "RssAnon:" { print $2 }' "/proc/$(<"$run_directory/pair0/$node/node.pid")/status")")
   done
-  read -ra fields <"/sys/dev/block/$(stat --format %Hd:%Ld "$run_directory")/stat"
+  read -ra fields <"/sys/dev/block/$(stat --format %Hd:%Ld "$run_directory/data-a")/stat"
   echo "{\"time\": $EPOCHREALTIME, \"memory_kib\": [${memory_kib[0]}, ${memory_kib[1]}], \"read_sectors\": ${fields[2]},
     \"write_sectors\": ${fields[6]}, \"steal_ticks\": $(awk '$1 == "cpu" { print $9 }' /proc/stat), \"verified_bytes\": $(get_status a .verify.read_bytes)}"
 }
@@ -176,7 +197,9 @@ run_cycle() {
 
 run_down() {
   "$twindisk" cluster down --dir "$run_directory"
-  umount "$run_directory"/images-* "$run_directory/memory"
+  set_write_cache 'write back'
+  umount "$run_directory"/{images,data}-*
+  wait_until umount "$run_directory/memory" 2>/dev/null # The loop devices close their files later.
   rm -rf --one-file-system -- "$run_directory"
 }
 

@@ -185,3 +185,7 @@ The guess is that allocations reach further pages of the heap's reserve for garb
 ## Ten minutes on 30 TB
 
 The 30 TB were 200 sparse volumes of 150 GB on tmpfs, with 8 GiB written. Verify read those again and again at 367 MB/s, which projects to 22.7 hours. [The stalls](stalls.md#ten-minutes-at-100000-writess) has both runs.
+
+## Format 6 on a machine of its own
+
+**The questions,** which a machine that others use cannot answer: does the main job hold its full rate over 4 TB of data, what does a whole verify cycle cost it, does memory settle at 2 GB/s, and which load breaks the pair?
