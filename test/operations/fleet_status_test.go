@@ -3,11 +3,13 @@ package operations
 import (
 	"encoding/json"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/tools/provision"
+	"twindisk/internal/witness"
 	"twindisk/internal/witness/fleet"
 	"twindisk/test/pairtest"
 )
@@ -26,9 +28,13 @@ func TestFleetStatusHasUsageOfRunningPair(t *testing.T) {
 	stop := p.StartLoad(1, "--rate", "100")
 	var pairs []fleet.Pair
 	var exitCode int
-	p.WaitUntil("the pair fits, and reports its writes", func() bool {
+	// Each node reports on its own schedule, so one report can predate the volumes while the other has the load.
+	lacksVolume := func(summary *witness.Summary) bool {
+		return summary.Space.AllocatedBytes+summary.Space.UnallocatedBytes < 2*volumeSize
+	}
+	p.WaitUntil("the pair fits, and reports its volumes and its writes", func() bool {
 		pairs, exitCode = findPairs("1M")
-		return len(pairs) == 1 && pairs[0].Load.WriteP99Microseconds > 0
+		return len(pairs) == 1 && !slices.ContainsFunc(pairs[0].Nodes[:], lacksVolume) && pairs[0].Load.WriteP99Microseconds > 0
 	})
 	stop()
 	require.Zero(t, exitCode)
