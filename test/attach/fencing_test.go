@@ -72,7 +72,7 @@ func TestQEMUOnNBDSurvivesRestartsAndIsFencedByAFailover(t *testing.T) {
 
 				f.failOverAndBack(isPlanned, 7)
 				require.False(t, tryWrite(9))
-				require.Contains(t, pairtest.ReadText(f.GetPath(nodeA, "node.log")), "attached before the last failover")
+				f.WaitForLogText(nodeA, "attached before the last failover")
 				f.restartPrimary(syscall.SIGKILL)
 				require.False(t, tryWrite(9))
 				f.requirePattern(nodeA, 7)

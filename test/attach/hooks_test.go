@@ -111,7 +111,7 @@ func TestFailedSwitchoverStartsOnlyTheVMsThatItStopped(t *testing.T) {
 func TestGuestThatIgnoresThePowerButtonDoesNotPreventASwitchover(t *testing.T) {
 	f := startHookFixture(t, "0")
 	f.RunCommand(nodeA, 0, "switchover")
-	require.Contains(t, pairtest.ReadText(f.GetPath(nodeA, "node.log")), "forced off after ignoring the power button for 1 s: nbd vhost")
+	f.WaitForLogText(nodeA, "forced off after ignoring the power button for 1 s: nbd vhost")
 	for _, name := range vmNames {
 		require.Empty(t, f.getVMPID(nodeA, name))
 		f.WaitUntil("the VM runs on the new primary", func() bool { return f.getVMPID(nodeB, name) != "" })

@@ -48,7 +48,7 @@ func TestOldDefinitionsNeverAttachAVolumeThatReusesTheName(t *testing.T) {
 	f.requireVMFailsToStart(f.listVhostVMArguments(oldSocket), "No such file")
 	f.requireVMFailsToStart(f.listNBDVMArguments(oldExportName), "another volume now has its name")
 	f.requireVMFailsToStart(f.listVhostVMArguments(plainSocket), "vhost")
-	require.Contains(t, pairtest.ReadText(f.GetPath(nodeA, "node.log")), "a VM must attach this one as "+newExportName)
+	f.WaitForLogText(nodeA, "a VM must attach this one as "+newExportName)
 	f.requireVMFailsToStart(f.listNBDVMArguments("vm00"), "a VM must attach this one as "+newExportName)
 
 	require.Equal(t, newSocket, f.GetStatus(nodeA).Volumes[0].VhostSocket)

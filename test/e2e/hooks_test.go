@@ -155,7 +155,7 @@ func TestServerDiesAndHookMovesLibvirtDomain(t *testing.T) {
 	// A domain without an operating system ignores the power button.
 	require.NoError(t, p.b.service.Switchover(t.Context(), admin.RestartVMs))
 	require.Same(t, p.a, p.waitForSync())
-	require.Contains(t, p.b.readLog(), "forced off after ignoring the power button for 2 s: web-b")
+	p.WaitForLogText(p.b.id, "forced off after ignoring the power button for 2 s: web-b")
 	waitForAttachment(p.a)
 	waitForDomains("web-a")
 	pairtest.WaitUntil(t, "the domain has started", func() bool { return runVirsh("domstate", "web-a") == "running" })

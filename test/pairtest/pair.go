@@ -257,6 +257,12 @@ func (p *Pair) WaitUntil(description string, condition func() bool) {
 	WaitUntil(p.t, description, condition)
 }
 
+// WaitForLogText waits until node's log contains text. A node writes its log asynchronously, so a record can follow the reply to its command.
+func (p *Pair) WaitForLogText(node block.NodeID, text string) {
+	p.t.Helper()
+	p.WaitUntil(fmt.Sprintf("the log of node %s contains %q", node, text), func() bool { return strings.Contains(ReadText(p.GetPath(node, "node.log")), text) })
+}
+
 // IsInSync reports that either node could take over.
 func (p *Pair) IsInSync() (primary block.NodeID, isInSync bool) {
 	a, b := p.GetStatus(A), p.GetStatus(B)

@@ -360,6 +360,7 @@ func TestWhollyDifferentDisk(t *testing.T) {
 			}
 			return total == volumeSize
 		})
+		p.WaitForLogText(node, "damaged_node=a repaired=true")
 		log, err := os.ReadFile(p.GetPath(node, "node.log"))
 		require.NoError(t, err)
 		require.Regexp(t, "msg=divergence .*volume=vm00 .*damaged_node=a repaired=true", string(log))
