@@ -64,6 +64,11 @@ func (p *Pair) isStarting() bool { return p.endQuickStart != nil }
 
 // openStore loads the node's own state and its log.
 func (p *Pair) openStore(t *task.Task) error {
+	if p.options.PrepareFiles != nil {
+		if err := p.options.PrepareFiles(t); err != nil {
+			return err
+		}
+	}
 	if err := p.loadMetadata(t); err != nil {
 		return err
 	}

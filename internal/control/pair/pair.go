@@ -74,6 +74,8 @@ type Options struct {
 	Frontend  Frontend
 	// HoldSentinel is peer.Options.HoldSentinel.
 	HoldSentinel func(index int, sentinel transport.Connection)
+	// PrepareFiles, unless it is nil, runs before Start opens any file. The peer waits as long as its task makes progress.
+	PrepareFiles func(*task.Task) error
 	// OnSlowStart, unless it is nil, runs if Start must read a whole image. GetStatus works from then on. It must not block.
 	OnSlowStart func()
 	// OnResyncChange, unless it is nil, is told when the primary starts and ends a resync. It must not block.

@@ -1,10 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -17,15 +15,13 @@ import (
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/daemon/config"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/storage/wal"
 )
 
 // This file puts the log's files into log_directory, and leaves links in the metadata directory. Those outlast the setting,
 // so no change of it loses the log. Nor does a device that is not mounted. Only a link makes a file there this node's:
 // any other may be the log of a data directory that is not mounted, so it is never used or overwritten.
-
-// logCopyStepBytes is written and synced between two notices of progress.
-const logCopyStepBytes = 4 << 20
 
 // logFile is one of the log's two files.
 type logFile struct {
@@ -151,7 +147,7 @@ func (f logFile) reserveTarget(settings *config.Node) (path string, err error) {
 // copyToLogDirectory returns the path of a new copy. No link ever leads to the partial one, so the next attempt may replace that.
 func (f logFile) copyToLogDirectory(t *task.Task, settings *config.Node) (target string, err error) {
 	partialPath := f.getTargetPath(settings, ".partial")
-	if err = copyDurably(t, f.path, partialPath); err == nil {
+	if err = store.CopyDurably(t, f.path, partialPath); err == nil {
 		err = t.Offload(func() (err error) {
 			if target, err = f.reserveTarget(settings); err != nil {
 				return err
@@ -179,26 +175,6 @@ func (f logFile) replaceLink(target string) error {
 		err = os.Remove(f.path)
 	}
 	return err
-}
-
-// copyDurably copies in steps, each of which counts as progress of t.
-func copyDurably(t *task.Task, source, target string) error {
-	var input, output *os.File
-	err := t.Offload(func() (err error) {
-		if input, err = os.Open(source); err == nil {
-			output, err = os.OpenFile(target, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-		}
-		return err
-	})
-	for count := int64(logCopyStepBytes); err == nil && count == logCopyStepBytes; {
-		err = t.Offload(func() (err error) {
-			// The wrapper rules out a reflink, after which each batch would allocate space.
-			count, err = io.Copy(struct{ io.Writer }{output}, io.LimitReader(input, logCopyStepBytes))
-			return errors.Join(err, output.Sync())
-		})
-	}
-	closeErr := t.Offload(func() error { return errors.Join(input.Close(), output.Close()) })
-	return cmp.Or(err, closeErr)
 }
 
 func syncDirectory(path string) error {

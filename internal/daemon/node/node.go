@@ -146,6 +146,7 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 	options.GetCertificateExpiry, options.HoldSentinel = certificates.ownExpiry.Load, sentinels.Hold
 	space := &spaceMonitor{}
 	options.Host = host{n.frontend.vms, space}
+	options.PrepareFiles = func(t *task.Task) error { return rewriteCopyOnWriteFiles(t, options.MetadataDirectory, n.logger) }
 	slowStart := make(chan struct{})
 	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
 	n.service = &service{space: space, frontend: n.frontend, vms: n.frontend.vms, certificates: certificates, network: n.network, startedAt: startedAt, stop: stop}

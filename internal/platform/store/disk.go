@@ -255,17 +255,6 @@ func createFile(path string) error {
 	return syncPath(directory)
 }
 
-// disableCopyOnWrite lets an overwrite on btrfs succeed without free space. It takes effect only on an empty file.
-func disableCopyOnWrite(fd int) error {
-	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL
-	var fileSystem unix.Statfs_t
-	if err := unix.Fstatfs(fd, &fileSystem); err != nil || fileSystem.Type != unix.BTRFS_SUPER_MAGIC {
-		return err
-	}
-	// btrfs refuses that flag while the file has a compression flag of its directory.
-	return errors.Join(unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, 0), unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, noCopyOnWriteFlag))
-}
-
 // directoryMutex keeps a caller from relying on a directory that another has created but not yet synced.
 var directoryMutex sync.Mutex
 

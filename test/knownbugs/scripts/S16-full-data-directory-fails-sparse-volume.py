@@ -3,11 +3,9 @@
 
 Expected: the writes succeed, since the images have space. --control leaves the data directories' space free.
 """
-import os
-
 import nbd
 from fault_directory import create_file_system_pair
-from full_disk import fill_file_system
+from full_disk import fill_file_system, move_volume_directories
 from pair_harness import MIB, make_block, record_violation, run_main
 from scenario_helpers import IS_CONTROL
 
@@ -17,10 +15,7 @@ WRITE_COUNT, STRIDE_BYTES = 25000, 4 * MIB
 
 def run_scenario():
     pair = create_file_system_pair("tmpfs", [400 * MIB] * 2, {"checksum_cache_size": "1MiB"})
-    for node in pair.nodes:
-        os.mkdir(image_directory := f"{pair.directory}/images-{node.name}")
-        os.rmdir(f"{node.data_directory}/volumes")
-        os.symlink(image_directory, f"{node.data_directory}/volumes")
+    move_volume_directories(pair)
     pair.create_volume(WRITE_COUNT * STRIDE_BYTES)
     if not IS_CONTROL:
         for node in pair.nodes:

@@ -17,3 +17,11 @@ def fill_file_system(directory):
 
 def get_allocated_mib(node):
     return os.stat(node.get_image_path()).st_blocks * 512 // MIB
+
+
+def move_volume_directories(pair):
+    """Replace each empty directory of images by a link to one outside the data directory's file system."""
+    for node in pair.nodes:
+        os.mkdir(image_directory := f"{pair.directory}/images-{node.name}")
+        os.rmdir(f"{node.data_directory}/volumes")
+        os.symlink(image_directory, f"{node.data_directory}/volumes")
