@@ -1,5 +1,56 @@
 # Where the time goes
 
+## The main job on disks
+
+Commit bbcee094 with a time stamp at each stage, on one otherwise idle 32-vCPU AMD EPYC (Zen 3) VM: both nodes, the guests, and a write-through loop device with ext4 for each node.
+Each load is one run of 10 s at 20,000 writes/s and 10,000 reads/s, beside verify at 55 MB/s. All 199,000 writes were traced. Times are in µs.
+
+**How the terabytes were presented.** `full` is row T10: 4 TB and the checksum cache are both divided by 128. So 40 volumes of 781 MB were written completely with fresh data, and the cache had 1 MiB.
+Guests used all 31 GB, and verify read only data. Checksum lookups took 6,900 disk reads a second. `peak` touches 1 GiB of 40 sparse volumes of 100 GB, and never misses that cache.
+**Not full size:** the images' extent trees, each volume's state and checksum table, and the time. The link is loopback, and one kernel thread serves each disk, where an NVMe drive works in parallel.
+
+*Typical* is the mean of the writes between p40 and p60. The stages follow the path through the secondary, so the rows from the link to the reply are the primary's wait for its peer.
+
+| Stage | `full`: typical | Slowest 1% | 256 KiB | `peak`: typical | Slowest 1% | 256 KiB | Limit: 4 KiB; 256 KiB |
+|---|---|---|---|---|---|---|---|
+| The guest's own delays | 15 | 39 | 19 | 15 | 27 | 20 | |
+| Queueing for a worker, six times | 99 | 445 | 161 | 88 | 208 | 143 | 0; 11 |
+| Waiting for overlapping writes and flushes | 3 | 546 | 7 | 3 | 259 | 7 | 0 |
+| Reading the rest of a partial block | 18 | 258 | 0 | 14 | 174 | 0 | 0 |
+| Copy | 4 | 6 | 18 | 3 | 7 | 18 | 0.4; 8 |
+| Checksum | 1 | 1 | 4 | 1 | 2 | 4 | 0.1; 3 |
+| Cipher, on both nodes* | 14 | 23 | 107 | 13 | 32 | 109 | 2; 44 |
+| Link, both ways, with the wait for its turns | 99 | 430 | 164 | 94 | 178 | 161 | 14; 37 |
+| The secondary's log | 165 | 1,457 | 133 | 131 | 1,082 | 120 | 70; 0 |
+| The secondary's image | 15 | 86 | 200 | 11 | 78 | 134 | 0; 150 |
+| The primary's log and image, after the reply | 15 | 585 | 77 | 7 | 405 | 41 | 0 |
+| **Sum** | **446** | **3,877** | **889** | **379** | **2,445** | **758** | **87; 253** |
+| p50; p99; p99.9 | 444 | 1,783 | 7,262 | 378 | 1,286 | 4,997 | |
+
+\* The measured 0.82 ns for each byte, times the mean size, and taken out of the link's row. A 256 KiB write has two chunks, and the later one is shown.
+
+**The limit** adds [the floors](design/time-of-a-write.md) to the disk's time. Guests that wrote both copies themselves had a p50 of 82 there, a p99 of 232, and 164 for 256 KiB.
+Writes of 256 KiB are 1.5% of the load, so 253 is also the limit of the p99. `full` is at 5 times its limit for the typical write, and at 7 times for the p99. QEMU had 482, 1,340 and 2,650 in `peak`.
+
+| Cores, `full` | Primary | Secondary |
+|---|---|---|
+| Computing: cipher; copies and checksums; bookkeeping | 0.18; 0.16; 0.92 | 0.20; 0.02; 0.47 |
+| Sending and receiving | 0.34 | 0.26 |
+| `io_submit` | 0.52 | 0.37 |
+| Waking guests and workers | 0.04 | 0.03 |
+| Waiting: spinning, scheduling and background threads | 0.71 | 0.68 |
+| Share of the time with a disk request in flight; mean requests | 0.97; 7.7 | 0.91; 4.3 |
+| Disk requests a second: reads; checksum reads; log; write-back; other writes; syncs | 11,900; 6,900; 12,700; 13,100; 3,600; 2,100 | 440; 270; 13,100; 13,100; 3,700; 2,100 |
+
+**Why the slowest were slowest: they waited for a disk that had paused, and not for their own size.** 68% of `full`'s slowest 1% are at most 8 KiB, and only 3% are of 256 KiB.
+
+| Cause | Evidence |
+|---|---|
+| The disk's kernel threads wait for a CPU behind a worker, which yields only every 2 ms while it has turns | In two kernel traces, the two disks paused for over 0.5 ms for 26 and 35 ms of each second, and QEMU's for 7. Of the 28 longest pauses, 24 were behind a thread of a node |
+| The log's file has an extent for every 8 MiB. ext4 refuses a batch that spans two, and its neighbors, which then take a thread and a sync | 25 to 45 batches a second took 390 to 510 instead of 81 to 106, and later batches complete after them |
+| The backlog after a pause drains slowly, since the primary's disk is nearly always busy | Pauses of 1 to 2 ms, and episodes of 5 to 14 ms |
+| A garbage collection | One turn of 10 ms in `full` |
+
 ## The fleet: 400 pairs
 
 Commit e3ea59d5, one run, on 400 AMD EPYC VMs of 5 cores and a witness of three members. Each machine ran one pair's primary with its 40 guests, and another pair's secondary.
