@@ -13,7 +13,7 @@
 //	connection.go    what two replicas exchange, and the dirty set
 //	bitmaps.go       the extents that have changed since each backup
 //	condition.go     how far the replica can be trusted
-//	checkpoint.go    storing the state, so that the log can reuse space
+//	checkpoint.go    storing the state, so that the log can reuse space. checkpoint_pace.go ends that before the ring is full
 //
 // Invariants:
 //   - A guest's write changes the image only after its record is durable, and is durable there or in the log when it ends.

@@ -23,8 +23,6 @@ import (
 const (
 	// DefaultLogSize is the size of each of the log's two files.
 	DefaultLogSize = 256 << 20
-	// checkpointParallelism is low, because a checkpoint's writes delay those of guests.
-	checkpointParallelism = 2
 	// retryDelay separates the attempts to write a log that has failed, and checkpoints that free too little.
 	retryDelay = 100 * time.Millisecond
 )
@@ -83,12 +81,16 @@ type Store struct {
 	isStarted atomic.Bool
 	// isProvisional lasts from MarkProvisional until a replica's AcceptPayloads.
 	isProvisional atomic.Bool
+	// checkpointCount counts the checkpoints that have ended, and checkpointStepCount the states that they have stored.
+	checkpointCount, checkpointStepCount atomic.Uint64
 	payloadState
 
 	// Only the log's executor uses the remaining fields. lock serializes Start, checkpoints and changes of replicas.
 	lock     task.Mutex
 	replicas []*Replica
 	phase    storePhase
+	// lockWaiterCount counts the tasks that wait for lock.
+	lockWaiterCount int
 	// isRelieving means that relievePressure runs.
 	isRelieving bool
 }
@@ -203,7 +205,9 @@ func (s *Store) Start(t *task.Task) error {
 
 func (s *Store) runLocked(t *task.Task, body func(t *task.Task) error) error {
 	return t.Call(s.log.Scheduler, func(t *task.Task) error {
+		s.lockWaiterCount++
 		s.lock.Lock(t)
+		s.lockWaiterCount--
 		defer s.lock.Unlock()
 		return body(t)
 	})
@@ -333,16 +337,22 @@ func (s *Store) ErasePayloads(t *task.Task) error {
 
 // checkpointLocked with mayLag does not retire the recent payloads.
 func (s *Store) checkpointLocked(t *task.Task, mayLag bool) error {
+	defer s.checkpointCount.Add(1)
 	start := s.log.GetDurable().Offset
-	err := task.ForEach(t, s.replicas, checkpointParallelism, func(t *task.Task, r *Replica) error {
-		var replayOffset wal.Offset
-		err := t.Call(r.Scheduler, func(t *task.Task) (err error) {
-			replayOffset, err = r.checkpoint(t, mayLag)
+	var group task.Group
+	for _, r := range s.replicas {
+		group.Go(t, s.getCheckpointParallelism(), func(t *task.Task) error {
+			var replayOffset wal.Offset
+			err := t.Call(r.Scheduler, func(t *task.Task) (err error) {
+				replayOffset, err = r.checkpoint(t, mayLag)
+				return err
+			})
+			start = min(start, replayOffset)
+			s.checkpointStepCount.Add(1)
 			return err
 		})
-		start = min(start, replayOffset)
-		return err
-	})
+	}
+	err := group.Wait(t)
 	if err == nil {
 		err = s.log.Checkpoint(t, start)
 	}

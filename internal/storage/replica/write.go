@@ -96,6 +96,7 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 	defer func() { r.Image.Stall.End(token) }()
 	table.StartWriteBack()
 	hasProgress, deadline := table.ObserveProgress(), r.Now()+writeBackErrorDelay
+	hasCheckpointProgress := r.store.observeCheckpointProgress()
 	for delay := pollInterval; !r.HasRoom(); delay = min(2*delay, maxRoomPollInterval) {
 		switch {
 		case r.store.GetFailure() != nil:
@@ -107,7 +108,7 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 			return r.store.GetCheckpointError()
 		}
 		t.Sleep(delay)
-		if hasProgress() {
+		if hasProgress() || hasCheckpointProgress() && !r.writer.HasRoom() {
 			r.Image.Stall.RecordProgress(token)
 		}
 	}
