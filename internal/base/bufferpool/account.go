@@ -16,10 +16,13 @@ const accountQuota = 2 << 20
 // after a flush, and one more for each claimsPerIncrease that it then makes without another.
 const minClaimLimit, claimsPerIncrease = 32, 16
 
+// unbufferedCost allows an account 64 requests without a buffer. The pool does not bound their memory.
+const unbufferedCost = accountQuota / 64
+
 // Claim is a request for one buffer.
 type Claim struct {
 	// Size is at most MaxBufferSize. A claim of size 0 gets no buffer, and counts
-	// as one block against the quota, which bounds the number of requests.
+	// as unbufferedCost against the quota.
 	Size int
 	// Buffer has at least Size bytes from the grant until Release.
 	Buffer []byte
@@ -29,7 +32,12 @@ type Claim struct {
 	granted bool
 }
 
-func (c *Claim) getCost() int { return max(c.Size, block.Size) }
+func (c *Claim) getCost() int {
+	if c.Size == 0 {
+		return unbufferedCost
+	}
+	return max(c.Size, block.Size)
+}
 
 // Account grants one volume's claims in FIFO order. Only its executor may use it.
 type Account struct {

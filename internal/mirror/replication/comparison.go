@@ -45,6 +45,8 @@ type comparison struct {
 	deferred rangeset.Set
 	// peerOpen holds the blocks for which a listed peer has an open record.
 	peerOpen rangeset.Set
+	// peerZeroings holds the uncompared blocks for which the peer, listed or not, has connected with an open zeroing.
+	peerZeroings rangeset.Set
 	// compared holds the blocks that have left unsynced or deferred as equal, until SaveProgress.
 	compared rangeset.Set
 }
@@ -68,9 +70,12 @@ func newComparison(own *replica.Replica, join Join) comparison {
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		c.unsynced.AddSet(join.Peer.CollectDifferences())
 	}
-	if c.roles[remote] == recovery.PeerListed {
-		for _, record := range join.Peer.Open {
+	for _, record := range join.Peer.Open {
+		if c.roles[remote] == recovery.PeerListed {
 			c.peerOpen.Add(record.Blocks)
+		}
+		if len(record.Sums) == 0 {
+			c.peerZeroings.Add(record.Blocks)
 		}
 	}
 	c.unsynced.Remove(rangeset.Between(own.GetBlocks().End(), 1<<32)) // A failed growth may have been undone.
@@ -95,6 +100,7 @@ func (c *comparison) noteEqual(blocks rangeset.Range) {
 		uncompared.Remove(blocks)
 	}
 	c.peerOpen.Remove(blocks)
+	c.peerZeroings.Remove(blocks)
 }
 
 // markCompared tells both replicas that blocks are equal. With isHole they are holes on both.

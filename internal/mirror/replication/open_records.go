@@ -71,6 +71,16 @@ func (v *Volume) decideOpenRecords(t *task.Task, blocks rangeset.Range) error {
 func (v *Volume) reconcileOpenRuns(
 	t *task.Task, blocks rangeset.Range, template Job, reconcile func(*task.Task, Job) (Outcome, error),
 ) error {
+	template.isForGuest = true
+	reconcileIfServing := func(t *task.Task, job Job) (Outcome, error) {
+		if !v.isServing() || v.primary.isRestarting {
+			return Outcome{}, errLinkLost
+		}
+		return reconcile(t, job)
+	}
+	if err := v.runHoleJobs(t, blocks, template, reconcileIfServing); err != nil {
+		return err
+	}
 	var open rangeset.Set
 	for _, set := range []*rangeset.Set{v.Replica.GetSets().Open, &v.comparison.peerOpen} {
 		for run := range set.Runs(blocks) {
@@ -80,13 +90,10 @@ func (v *Volume) reconcileOpenRuns(
 	var group task.Group
 	for run := open.FindRun(0, wire.MaxBlockCount); run.Count > 0; run = open.FindRun(run.End(), wire.MaxBlockCount) {
 		job := template
-		job.Blocks, job.Seed, job.isForGuest = run, uint64(v.Now()), true
+		job.Blocks, job.Seed = run, uint64(v.Now())
 		group.Go(t, decisionParallelism, func(t *task.Task) error {
-			if !v.isServing() || v.primary.isRestarting {
-				return errLinkLost
-			}
 			job.Buffer = bufferpool.AllocateAligned(int(job.Blocks.Count) * block.Size)
-			_, err := reconcile(t, job)
+			_, err := reconcileIfServing(t, job)
 			return err
 		})
 	}

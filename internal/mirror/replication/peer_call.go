@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/fifo"
 	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/wire"
@@ -71,6 +72,12 @@ func (c *caller) scheduleClose() {
 }
 
 func (c *caller) sendCloseIfDue() {
+	if !c.isDetached() && !faultpoint.IsActive("pending-record-delays-later-closes") {
+		// No ClosedPosition passes a pending record, and a zeroing can stay pending for seconds.
+		for _, ended := range c.volume.Replica.TakeEndedRanges() {
+			c.notify(wire.Header{Type: wire.Close, Position: ended.First, Argument: uint64(ended.Last)})
+		}
+	}
 	if remaining := c.closeDeadline - c.volume.Now(); remaining > 0 {
 		c.volume.After(remaining, c.onCloseDue)
 		return

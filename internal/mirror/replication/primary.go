@@ -33,6 +33,8 @@ type primary struct {
 	// attemptCount numbers the attempts, and startedWriteCount counts those in started that are no flush.
 	attemptCount      uint64
 	startedWriteCount int
+	// startedZeroingCost sums getZeroingCost for the operations in started.
+	startedZeroingCost int64
 	// zeroedBlockCount counts the blocks of the mirrored zeroings since the latest one that has waited for a flush.
 	zeroedBlockCount int64
 	// unloggedCount counts the closed writes that a node has not logged. The first flushedCount are durably closed.
@@ -91,6 +93,9 @@ func (p *primary) startWaiting() {
 			continue
 		}
 		if !v.isWritable() || op.isFlush() && p.startedWriteCount > 0 && !faultpoint.IsActive("no-epoch-wait") {
+			break
+		}
+		if p.exceedsZeroingBudget(op) {
 			break
 		}
 		if op.header.Type == wire.Flush && p.isFlushed() {
@@ -184,6 +189,7 @@ func (p *primary) startAttempt(op *operation) {
 			op.coveredCount = p.unloggedCount
 		}
 		p.startedWriteCount++
+		p.startedZeroingCost += op.getZeroingCost()
 		p.diskOperationCount++
 		op.header.Position = v.reservePosition()
 		op.write.Record = replica.Record{Position: op.header.Position, Blocks: op.header.Blocks, Sums: op.getSums()}
@@ -318,6 +324,7 @@ func (p *primary) finishAttempt(op *operation, err error) {
 	p.started, op.number = p.started[:len(p.started)-1], 0
 	if !op.isFlush() {
 		p.startedWriteCount--
+		p.startedZeroingCost -= op.getZeroingCost()
 	}
 	if err != nil && !op.isFlush() {
 		p.volume.completeFailedWrite(op, err)
@@ -371,7 +378,8 @@ func (p *primary) finishRestart() {
 		waiting.Push(op)
 	}
 	waiting.PushAll(p.waiting.Items())
-	p.waiting, p.started, p.startedWriteCount, p.isRestarting = waiting, p.started[:0], 0, false
+	p.waiting, p.started, p.isRestarting = waiting, p.started[:0], false
+	p.startedWriteCount, p.startedZeroingCost = 0, 0
 	p.startWaiting()
 	p.volume.changed.Notify()
 }

@@ -55,6 +55,8 @@ type Job struct {
 	isForGuest bool
 	// precedesWrite means that a write will replace the blocks, so none may keep an open record.
 	precedesWrite bool
+	// settlesHoles restricts the job to the holes under open zeroings. It reads no block, so it needs no Buffer, and may have any size.
+	settlesHoles bool
 }
 
 // ErrSlowBlocks ends a Job with MayDecline before it has changed anything. Each of its blocks then needs a Job of its own.
@@ -109,9 +111,12 @@ type reconciliation struct {
 var errNoSource = errors.New("no node is known to hold the volume's latest writes")
 
 func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
+	r := &reconciliation{volume: v, job: job, caller: v.caller, roles: v.getRoles(&job)}
+	if job.settlesHoles {
+		return Outcome{}, r.settleHoles(t)
+	}
 	memory := scanMemories.Get().(*scanMemory)
 	defer scanMemories.Put(memory)
-	r := &reconciliation{volume: v, job: job, caller: v.caller, roles: v.getRoles(&job)}
 	r.sums = [2][]checksum.Sum{memory.sums[local][:job.Blocks.Count], memory.sums[remote][:job.Blocks.Count]}
 	if job.ChecksumsOrigin {
 		return r.storeOriginSums(t, memory)

@@ -110,12 +110,17 @@ func (r *reconciliation) settle(t *task.Task, s side, run plannedRun, content []
 		return err
 	}
 	header := wire.Header{Type: wire.Write, Flags: wire.Repair, Blocks: run.blocks, Position: v.reservePosition()}
-	sums := r.sums[s][run.blocks.First-r.job.Blocks.First:][:run.blocks.Count]
+	var sums []checksum.Sum
 	switch {
+	case r.job.settlesHoles:
+		header.Type, header.Flags = wire.Zero, wire.Repair|wire.Hole
 	case content == nil:
 		header.Type = wire.SetSums
 	case bytes.Equal(content, zeroChunk[:len(content)]):
-		header.Type, sums, content = wire.Zero, nil, nil
+		header.Type, content = wire.Zero, nil
+	}
+	if header.Type != wire.Zero {
+		sums = r.sums[s][run.blocks.First-r.job.Blocks.First:][:run.blocks.Count]
 	}
 	if run.verdict == reject {
 		header.Flags |= wire.Bad
@@ -151,7 +156,7 @@ func newSettlement(header *wire.Header, sums []checksum.Sum, content []byte) rep
 	if header.Type == wire.Write {
 		s.Change, s.Data = replica.WriteContent, content
 	}
-	if header.Type == wire.Zero {
+	if header.Type == wire.Zero && header.Flags&wire.Hole == 0 {
 		s.Change = replica.ZeroContent
 	}
 	return s

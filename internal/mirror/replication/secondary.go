@@ -127,6 +127,7 @@ func (s *secondary) startRequest(f *frame) {
 	own.CloseThrough(header.ClosedPosition)
 	switch header.Type {
 	case wire.Close:
+		own.CloseRange(replica.PositionRange{First: header.Position, Last: replica.Position(header.Argument)})
 		s.link.release(f)
 	case wire.Abandon:
 		own.Abandon(header.Position)
@@ -245,7 +246,11 @@ func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanM
 	case wire.Screen:
 		return v.answerScreen(t, &request.header)
 	}
-	dataMap, err := v.mapForScan(t, blocks)
+	mapData := v.mapForScan
+	if request.header.Flags&wire.Hole != 0 {
+		mapData = v.Replica.MapZeroedHoles
+	}
+	dataMap, err := mapData(t, blocks)
 	return wire.EncodeDataMap(dataMap), err
 }
 

@@ -199,6 +199,9 @@ func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) e
 }
 
 func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
+	if err := s.volume.SettleZeroedHoles(t, blocks, s.Job); err != nil {
+		return err
+	}
 	for position := blocks.First; position < blocks.End(); {
 		if s.IsCancelled() {
 			return ErrCancelled

@@ -29,7 +29,7 @@ const (
 	Flush
 	// Advance is Flush, and also makes Position durable, and its payload, which is the volume's attachment.
 	Advance
-	// Close carries only a ClosedPosition. It gets no reply.
+	// Close carries a ClosedPosition, and also ends the records from Position up to the position in Argument. It gets no reply.
 	Close
 	// Abandon states that the write at Position has failed on the primary, so its record stays open. It gets no reply.
 	Abandon
@@ -60,7 +60,8 @@ const (
 	Repair
 	// Bad marks a SetSums for blocks without a good copy.
 	Bad
-	// Hole marks a Compared for a range that is a hole on both nodes.
+	// Hole marks a Compared, or a Zero with Repair, for a range that is a hole on both nodes. That Zero changes no image.
+	// It also marks a Map that asks for the result of Replica.MapZeroedHoles.
 	Hole
 	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
 	MayDecline

@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"cmp"
+	"fmt"
+
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/storage/checksum"
@@ -39,6 +43,45 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range, isTarget bool) (d
 	uncertain.AddSet(&r.open.blocks)
 	dataMap.AddBlocks(blocks.First, &uncertain)
 	return dataMap, nil
+}
+
+// MapZeroedHoles is MapData for blocks that no write changes meanwhile, except that an open zeroing is no data. Each block
+// outside the map is a durable hole, whose newest record, or else whose checksum, expects nothing but zeros.
+// Where that cannot be known, it fails.
+func (r *Replica) MapZeroedHoles(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
+	if err := r.Image.SyncUnconfirmed(t); err != nil && !faultpoint.IsActive("unsynced-hole-ends-zeroing") {
+		return datamap.Map{}, err
+	}
+	dataMap, err := r.Image.MapAllocated(t, blocks)
+	if err != nil {
+		return datamap.Map{}, err
+	}
+	if size, err := r.Image.GetSize(t); err != nil || size < blocks.End()*block.Size {
+		return datamap.Map{}, cmp.Or(err, fmt.Errorf("the image %s ends before block %d", r.Image.Path, blocks.End()))
+	}
+	zeroings := r.CollectOpenZeroings(blocks)
+	if zeroings.Count() < blocks.Count { // Under a record, the table has only the previous checksum.
+		dataMap.AddChecksums(t, blocks.First, r.state.Table)
+	}
+	uncertain := r.open.blocks.Clone()
+	uncertain.RemoveSet(zeroings)
+	for run := range r.state.Bad.Runs(blocks) {
+		uncertain.Add(run)
+	}
+	r.Image.payloads.forEach(blocks, func(found *payload) { uncertain.Add(rangeset.Range{First: found.index, Count: 1}) })
+	dataMap.AddBlocks(blocks.First, uncertain)
+	return dataMap, nil
+}
+
+// CollectOpenZeroings returns those of blocks whose open record is a zeroing.
+func (r *Replica) CollectOpenZeroings(blocks rangeset.Range) *rangeset.Set {
+	var zeroings rangeset.Set
+	for _, part := range r.open.list(blocks) {
+		if len(part.Sums) == 0 {
+			zeroings.Add(part.Blocks)
+		}
+	}
+	return &zeroings
 }
 
 // restoreSize extends a truncated image, and returns the blocks that were missing.
