@@ -1,11 +1,34 @@
-# S655: a crash during large discards stalls the next flush
+# S655: a crash during large discards stalled the next flush
 
-**Found by** a model that wrote none of the code, on 0.5.0. **State:** open. No fix was tried.
+**Found by** a model that wrote none of the code, on 0.5.0.
 
-**How it shows.** The primary crashes with 32 discards of 1 GiB in flight on a nearly empty sparse volume. The guest's first flush was unanswered after 60 s on tmpfs, both after a restart and after a failover. The pair cannot fail over meanwhile.
+**How it showed.** The primary crashed with 32 discards of 1 GiB in flight on a nearly empty sparse volume. The guest's first flush took 36 s to minutes, both after a restart and after a failover. The pair could not fail over meanwhile.
 
-**Cause.** `prepareFlush` reads every block of the open records, holes too, with one durable settlement for each 128 KiB. The resync does the same. `zeroedBlocksPerFlush` bounds only acknowledged zeroings.
+**Cause.** The flush and the resync read every block of the open records, holes too, with one durable settlement for each 128 KiB. Nothing bounded the zeroings in flight but their number, 512.
 
-**Proposed fix.** Settle an open zeroing's holes by extent, and bound the zeroed bytes in flight.
+**Fix.** Both parts are in `replication/zeroing.go`.
 
-**Expected failure in 0.6.0:** `S655-crash-during-discard-stalls-flush.py` in test/knownbugs.
+1. Before any decision about a long open zeroing, a job maps its range on both nodes under the lock, and settles the shared holes by extent.
+2. A volume starts zeroings only up to 1 GiB together. That bounds the reads where there is no hole: in written data, and on a block device.
+
+**Invariants.**
+
+1. A block is settled without a read only if, on every reachable node, it is a hole in a synced image of full size, has no payload, is not bad, and expects zeros: by its open record, or without one by its checksum.
+   Tables B and C choose zeros for such a block too, without a copy or a report. The settlement changes no image. If either node fails its sync, its listing or its size, the blocks take the ordinary path.
+2. The budget only delays the start of a zeroing, in the primary's one queue. So the order of writes and flushes is unchanged.
+
+**Result.** The script's flush took 36 s before, and 0.02 s after, on tmpfs.
+
+**Tests.** `TestHolesUnderOpenZeroingNeedNoRead`, `TestHoleOnOneNodeDoesNotEndZeroing`, `TestUnprovenHoleIsNoZeroedHole` and `TestZeroingsInFlightAreBounded`, each with a fault point, and `TestZeroedHolesExpectOnlyZeros`.
+
+**Cost.** Large discards no longer overlap. Protocol 6 has a new use of the flag `Hole`, in `Map` and `Zero`.
+
+**Rejected.**
+
+| Option | Why |
+|---|---|
+| Repeat an open zeroing at recovery, instead of examining it | Under a restore that nothing has exposed, it would overwrite later writes, which table B keeps |
+| Apply the budget at admission | A front end takes nothing more from a queue whose request waits there, so the guest's reads would wait for its discards |
+| Only the budget | 40 volumes with 1 GiB each would still take over a minute |
+
+**What remains.** Written data under an open zeroing is still read: up to about 2 GiB for each volume. So are the holes of a primary that is itself the target of a resync.

@@ -1,9 +1,24 @@
-# S770: a checkpoint of many volumes stalls guests, and excludes a healthy node
+# S770: a checkpoint of many volumes stalled guests, and excluded a healthy node
 
-**Found by** a model that wrote none of the code, on 0.5.0. **State:** open. No fix was tried.
+**Found by** a model that wrote none of the code, on 0.5.0.
 
-**How it shows.** 400 volumes, 20 of them busy, on equal disks with writes of 15 ms. Guests stalled for 1.7 to 10.7 s, and a healthy node was excluded as stalled, in 2 of 2 runs. It also showed once with 200 volumes at 2 ms.
+**How it showed.** 400 volumes, 20 of them busy, on equal disks with writes of 15 ms. Guests stalled for 1.7 to 10.7 s, and a healthy node was excluded as stalled or slow.
 
-**Cause.** A checkpoint stores every volume, idle ones too, two at a time, and outlasts the log's spare quarter. `MakeRoom` counts none of its steps as progress.
+**Cause.** A checkpoint stored every volume, two at a time, and outlasted the log's spare quarter. `MakeRoom` counted none of its steps as progress.
 
-**Proposed fix.** Count those steps, skip unchanged volumes, and store more at once.
+**Fix.** [The parallelism rises as that quarter fills](../design/checkpoint-pace.md), and a waiting writer counts the stored states as progress.
+
+**Invariant.** The log's start moves only after every replica has stored its state. That is unchanged, and so are the formats.
+
+**Result,** in single runs of the script on three busy vCPUs:
+
+| | Longest stall, ms | Writes/s, of 1,200 | Exclusion |
+|---|---|---|---|
+| Before | 2,158 | 826 | Yes |
+| After | 256 | 1,186 | No |
+| After, with only the 20 busy volumes | 248 | 1,186 | No |
+
+**Tests.** `TestCheckpointOfManyVolumesEndsBeforeWritersWait`, `TestCheckpointIsParallelOnlyWhenAwaited`, `TestWriteThatWaitsForACheckpointCountsItsStepsAsProgress` and
+`TestWriteThatWaitsForCheckpointsThatFreeNothingIsAStall`, all on a simulated disk. Each failed with its rule removed.
+
+**Cost.** A late checkpoint has up to 128 writes in the disk's queue.
