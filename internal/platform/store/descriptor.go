@@ -30,6 +30,8 @@ type descriptor struct {
 	fd     int
 	medium medium
 	zeros  []byte
+	// isOnExt4 enables AllocationExact. XFS allocates exactly by itself, and its fallocate waits for all I/O of the file.
+	isOnExt4 bool
 	// overwrites is nil except on XFS.
 	overwrites *overwriteDetector
 	// sizeMutex keeps one Extend from truncating what another has added.
@@ -41,6 +43,12 @@ type descriptor struct {
 	shortage *atomic.Pointer[shortage]
 	// punchReserve is nil except on the XFS that holds the reserve.
 	punchReserve *reserve
+}
+
+// isFileOf reports that fd is a regular file on a file system of the given type.
+func isFileOf(fd int, medium medium, fileSystemType int64) bool {
+	var fileSystem unix.Statfs_t
+	return medium == diskFile && unix.Fstatfs(fd, &fileSystem) == nil && fileSystem.Type == fileSystemType
 }
 
 // perform executes op. It leaves the sync of a durable write to the caller.
@@ -66,6 +74,9 @@ func (d *descriptor) dispatch(op *Op) error {
 		}
 		return d.read(op.Data, op.Offset)
 	case Write:
+		if op.Allocation == AllocationExact && d.isOnExt4 {
+			_ = unix.Fallocate(d.fd, unix.FALLOC_FL_KEEP_SIZE, op.Offset, op.GetDataLength()) // The write reports a lack of space.
+		}
 		if len(op.Gathered) > 0 {
 			return d.writeGathered(op)
 		}

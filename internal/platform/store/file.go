@@ -103,6 +103,7 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
+	descriptor.isOnExt4 = isFileOf(descriptor.fd, descriptor.medium, unix.EXT4_SUPER_MAGIC)
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
@@ -150,7 +151,7 @@ func (r *request) start() {
 	case f.descriptor.medium == memoryFile:
 		r.perform()
 		f.executor.Defer(r.onResultFn)
-	case f.queue == nil:
+	case f.queue == nil || kind == Write && r.op.Allocation != AllocationUnlikely:
 		r.startBlocking()
 	default:
 		f.queue.enqueue(r)

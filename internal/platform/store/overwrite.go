@@ -17,8 +17,7 @@ type overwriteDetector struct {
 
 // newOverwriteDetector returns nil unless fd is a regular file on XFS. It blocks.
 func newOverwriteDetector(fd int, medium medium) *overwriteDetector {
-	var fileSystem unix.Statfs_t
-	if medium != diskFile || unix.Fstatfs(fd, &fileSystem) != nil || fileSystem.Type != unix.XFS_SUPER_MAGIC {
+	if !isFileOf(fd, medium, unix.XFS_SUPER_MAGIC) {
 		return nil
 	}
 	d := &overwriteDetector{fd: fd}

@@ -36,6 +36,20 @@ const (
 	Allocate
 )
 
+// Allocation says how a Write is expected to get its space.
+type Allocation uint8
+
+// The values of Allocation.
+const (
+	// AllocationUnlikely tries the AIO queue first.
+	AllocationUnlikely Allocation = iota
+	// AllocationLikely starts on a thread, since the AIO queue refuses a write to a hole.
+	AllocationLikely
+	// AllocationExact also allocates the range in a call of its own. For a plain write, ext4 searches for up to 8 MiB
+	// around it, and after scattered writes those reservations make each search visit most block groups.
+	AllocationExact
+)
+
 // MaxExtents bounds the result of ListExtents.
 const MaxExtents = 512
 
@@ -55,6 +69,8 @@ type Op struct {
 	// It promises nothing about other writes. If its sync fails, unsynced writes may be lost, and the next Sync
 	// reports that, even if a retry has completed this write.
 	IsDurable bool
+	// Allocation is a hint for a Write, which changes only its speed and the layout of the file.
+	Allocation Allocation
 	// Err is the result. It matches unix.ENOSPC only if space remained
 	// unavailable through the store's retries.
 	Err error

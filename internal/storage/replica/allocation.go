@@ -4,10 +4,14 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
 )
 
 // mappingBlockCount is the unit in which an image's allocation is listed on demand.
 const mappingBlockCount = 1 << 30 / block.Size
+
+// neighborBlockCount is the distance within which a write counts as near other data.
+const neighborBlockCount = 1 << 20 / block.Size
 
 // allocation is what a process has learned about the allocated blocks of a sparse image. The zero value is nothing.
 type allocation struct {
@@ -23,6 +27,14 @@ type allocation struct {
 // isKnownAllocated reports that a write of blocks needs no space.
 func (i *Image) isKnownAllocated(blocks rangeset.Range) bool {
 	return i.IsThick || i.allocation.allocated.CountRange(blocks) == blocks.Count
+}
+
+// chooseAllocation returns the hint for a write to a hole. Near other data, the file system's preallocation keeps the image contiguous.
+func (a *allocation) chooseAllocation(blocks rangeset.Range) store.Allocation {
+	if a.allocated.Overlaps(rangeset.Between(max(blocks.First-neighborBlockCount, 0), blocks.End()+neighborBlockCount)) {
+		return store.AllocationLikely
+	}
+	return store.AllocationExact
 }
 
 // noteAllocated follows a write of blocks, and lists the allocation around them unless that is known.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/base/block"
 	"twindisk/internal/base/rangeset"
 	"twindisk/internal/base/task"
 	"twindisk/internal/platform/store"
@@ -68,6 +69,56 @@ func TestWriteToHoleIsLoggedAndSurvivesPowerLoss(t *testing.T) {
 	n.logClosed(20, 2)
 	n.restart(true)
 	n.requireContent(20, 2)
+}
+
+func TestLoggedWriteToHoleReachesImageOnce(t *testing.T) {
+	n := newBusyNode(t)
+	var allocations []store.Allocation
+	n.host.Disk.OnApply = func(path string, op *store.Op) {
+		if path == firstImagePath && op.Kind == store.Write {
+			allocations = append(allocations, op.Allocation)
+		}
+	}
+	n.logClosed(20, 2)
+	n.world.RunFor(200 * time.Millisecond)
+	require.Equal(t, []store.Allocation{store.AllocationLikely}, allocations)
+	require.Zero(t, n.store.payloadCount.Load())
+	n.requireImage(20, 2)
+}
+
+func TestOnlyIsolatedWriteToHoleAllocatesExactly(t *testing.T) {
+	var a allocation
+	a.allocated.Add(getBlock(2 * neighborBlockCount))
+	for index, expected := range map[int64]store.Allocation{
+		0:                        store.AllocationExact,
+		neighborBlockCount:       store.AllocationLikely,
+		3 * neighborBlockCount:   store.AllocationLikely,
+		3*neighborBlockCount + 1: store.AllocationExact,
+	} {
+		require.Equal(t, expected, a.chooseAllocation(getBlock(index)), "block %d", index)
+	}
+}
+
+// The failed sync is that of the write-back, of a zeroing, or of a durable write.
+func TestLoggedWriteToHoleIsRepeatedAfterFailedSync(t *testing.T) {
+	for _, failSync := range []func(t *task.Task, r *Replica) error{
+		func(t *task.Task, r *Replica) error { return r.WriteBack(t) },
+		func(t *task.Task, r *Replica) error { return writeClosed(t, r, getBlock(2), 0) },
+		func(t *task.Task, r *Replica) error { return writeClosed(t, r, getBlock(2), 3) },
+	} {
+		n := newBusyNode(t)
+		n.logClosed(20, 2)
+		n.host.Disk.Faults.SyncErrorRate, n.host.Disk.Faults.PathSuffix = 1, firstImagePath
+		n.runOnFirst(func(t *task.Task, r *Replica) error {
+			require.Error(n, failSync(t, r))
+			return nil
+		})
+		n.host.Disk.Faults.SyncErrorRate = 0
+		n.host.Disk.SetBlock(firstImagePath, 20, make([]byte, block.Size))
+		n.world.RunFor(2 * time.Second)
+		require.Zero(t, n.store.payloadCount.Load())
+		n.requireImage(20, 2)
+	}
 }
 
 func TestWriteToHoleOnFullDiskFailsWithoutPayload(t *testing.T) {

@@ -92,6 +92,9 @@ func (w *Write) handlePayloadLogged(err error) {
 	r, payloads := w.replica, &w.replica.Image.payloads
 	payloads.addUsage(-w.Blocks.Count)
 	payloads.insert(w.Blocks.First, w.Data, w.Position, r.writeBack.appended.Pop())
+	if w.syncEpoch != 0 {
+		payloads.markUnsynced(w.Blocks, w.Position, w.syncEpoch)
+	}
 	r.queueWriteBack(w.Blocks)
 	w.finishStep(err)
 }

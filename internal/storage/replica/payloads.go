@@ -21,6 +21,8 @@ type payload struct {
 	offset  wal.Offset
 	content []byte
 	stage   payloadStage
+	// syncEpoch is 0, or the image's when a write without a sync gave it the content.
+	syncEpoch int
 	// referenceCount counts the set, and each list of a read or a write-back that has the payload.
 	referenceCount int
 }
@@ -78,9 +80,18 @@ func (s *payloadSet) insert(first int64, content []byte, position Position, offs
 	s.addUsage(addedCount)
 }
 
+// markUnsynced notes that the image has got the payloads of the write at position in syncEpoch.
+func (s *payloadSet) markUnsynced(blocks rangeset.Range, position Position, syncEpoch int) {
+	s.forEach(blocks, func(found *payload) {
+		if found.position == position {
+			found.syncEpoch = syncEpoch
+		}
+	})
+}
+
 func (s *payloadSet) markWritten(p *payload) {
 	if p.stage == stageLogged {
-		p.stage = stageWritten
+		p.stage, p.syncEpoch = stageWritten, 0
 		s.writtenCount++
 	}
 }

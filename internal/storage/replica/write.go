@@ -56,6 +56,8 @@ type Write struct {
 	submittedAt               time.Duration
 	disk                      store.Op
 	onLogged, onPayloadLogged func(error)
+	// syncEpoch is that of the image when pathAllocating submitted the write, or 0.
+	syncEpoch int
 }
 
 // writePath is how a write becomes durable.
@@ -121,7 +123,7 @@ func (r *Replica) Append(w *Write) {
 		w.onLogged, w.onPayloadLogged, w.disk.OnDone = w.finishStep, w.handlePayloadLogged, w.handleDiskDone
 	}
 	w.replica, w.awaitedCount, w.err, r.position = r, 2, nil, w.Position
-	w.overlapsPayload, w.path = r.Image.payloads.overlaps(w.Blocks), pathImage
+	w.overlapsPayload, w.path, w.syncEpoch = r.Image.payloads.overlaps(w.Blocks), pathImage, 0
 	done := w.onLogged
 	if faultpoint.IsActive("write-before-record-commit") {
 		w.awaitedCount, done = 1, nil
@@ -178,7 +180,11 @@ func (w *Write) finishStep(err error) {
 		w.replica.Go(func(t *task.Task) { w.finish(image.zeroDurably(t, w.Blocks, w.KeepAllocated)) })
 	default:
 		image.prepareWrite(&w.disk, w.Blocks, w.Data)
-		w.disk.IsDurable = w.disk.IsDurable && w.path != pathAllocating
+		w.disk.Allocation = store.AllocationUnlikely
+		if w.path == pathAllocating {
+			w.disk.IsDurable, w.disk.Allocation = false, image.allocation.chooseAllocation(w.Blocks)
+			w.syncEpoch = image.getSyncEpoch()
+		}
 		w.stallToken, w.submittedAt = image.Stall.Begin(), w.replica.Now()
 		image.file.Submit(&w.disk)
 	}
@@ -193,7 +199,7 @@ func (w *Write) handleDiskDone() {
 	}
 	image.noteAllocated(w.Blocks)
 	if w.path == pathAllocating && !faultpoint.IsActive("allocating-write-ends-early") {
-		w.awaitedCount = 1
+		w.awaitedCount, w.replica.writeBack.stepDuration = 1, w.replica.Now()-w.submittedAt
 		w.choosePath()
 		return
 	}

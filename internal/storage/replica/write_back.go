@@ -149,14 +149,7 @@ func (r *Replica) writeBackBlocks(t *task.Task, blocks rangeset.Range) error {
 // After an error they stay in memory and in the checkpoints, so readers still see them.
 func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 	w, image := &r.writeBack, &r.Image
-	neededCount := 0
-	for index, found := range list {
-		if found.stage == stageLogged {
-			list[index], list[neededCount] = list[neededCount], found
-			neededCount++
-		}
-	}
-	list = list[:neededCount]
+	list = selectPayloads(list, func(p *payload) bool { return p.stage == stageLogged })
 	if len(list) == 0 {
 		w.err = nil
 		return nil
@@ -167,8 +160,9 @@ func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 			return w.err
 		}
 	}
-	sortPayloads(list)
-	if w.err = image.changeDurably(t, func() error { return r.writeRuns(t, list) }); w.err == nil {
+	missing := selectPayloads(list, image.lacksPayload)
+	sortPayloads(missing)
+	if w.err = image.changeDurably(t, func() error { return r.writeRuns(t, missing) }); w.err == nil {
 		w.gain.recordImageLatency(w.syncStart-w.stepDuration, r.Now())
 	} else {
 		w.err = fmt.Errorf("write %d logged blocks back: %w", len(list), w.err)
@@ -179,8 +173,31 @@ func (r *Replica) writePayloads(t *task.Task, list []*payload) error {
 	for _, written := range list {
 		image.payloads.markWritten(written)
 	}
+	if len(missing) < len(list) {
+		sortPayloads(list)
+	}
 	r.releasePayloads(list, false)
 	return nil
+}
+
+// selectPayloads moves the payloads that match to the start of list, and returns that part.
+func selectPayloads(list []*payload, matches func(*payload) bool) []*payload {
+	count := 0
+	for index, found := range list {
+		if matches(found) {
+			list[index], list[count] = list[count], found
+			count++
+		}
+	}
+	return list[:count]
+}
+
+// getSyncEpoch returns a positive number that changes with each failed sync, which may have lost any unsynced write.
+func (i *Image) getSyncEpoch() int { return i.syncFailureCount + 1 }
+
+// lacksPayload reports that p needs a write before the next sync.
+func (i *Image) lacksPayload(p *payload) bool {
+	return p.syncEpoch != i.getSyncEpoch() && (p.syncEpoch == 0 || !faultpoint.IsActive("failed-sync-keeps-allocating-write"))
 }
 
 // writeRuns writes a sorted list to the image, without a sync.
