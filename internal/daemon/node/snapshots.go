@@ -57,7 +57,7 @@ func (f *frontend) openSnapshot(target nbdTarget, isQuery bool) (nbd.Export, err
 	release := func(bool) { opened.Release() }
 	return nbd.Export{
 		Loop: opened.Executor.(*eventloop.Loop), Device: opened.Device, Size: opened.Device.Size(),
-		Bitmaps: opened.Bitmaps, Delta: opened.Delta,
+		Bitmaps: opened.Bitmaps, Delta: opened.Delta, IsImmutable: true,
 		IsWritable: func() bool { return false }, Context: opened.Context, Release: release,
 	}, err
 }

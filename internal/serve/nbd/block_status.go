@@ -14,6 +14,8 @@ const (
 	// Listing a range costs as much as it has extents, and QEMU asks for one extent of the whole rest.
 	// So such a query covers statusGrowthFactor times the previous extent, but at least minStatusLength.
 	statusGrowthFactor, minStatusLength = 8, 1 << 20
+	// maxCachedExtentCount bounds the extents that a connection keeps for the next such queries.
+	maxCachedExtentCount = 64
 )
 
 // statusFinder returns the state at position, and an offset of at most end up to which that lasts. position only grows.
@@ -74,6 +76,10 @@ func (c *connection) sendBlockStatus(command *command, request *block.Request) {
 	limit := maxDescriptorCount / (1 + len(c.bitmapNames))
 	if command.flags&flagReqOne != 0 {
 		limit, c.statusLength = 1, minStatusLength
+		if c.export.IsImmutable && c.export.Delta == nil && len(c.bitmapNames) == 0 {
+			c.cachedOffset = request.Offset
+			c.cachedExtents = append(c.cachedExtents[:0], request.Extents[:min(len(request.Extents), maxCachedExtentCount)]...)
+		}
 	}
 	if c.hasAllocationContext {
 		findStatus := findAllocation(request.Extents)
@@ -85,6 +91,17 @@ func (c *connection) sendBlockStatus(command *command, request *block.Request) {
 	for index, name := range c.bitmapNames {
 		c.sendDescriptors(command, request, 1+index, limit, findChange(c.export.Bitmaps[name]))
 	}
+}
+
+// sendCachedStatus completes a query for one extent if that precedes the last of cachedExtents.
+func (c *connection) sendCachedStatus(command *command) {
+	last := len(c.cachedExtents) - 1
+	if command.errorCode != 0 || last < 0 || command.offset < c.cachedOffset || command.offset >= c.cachedExtents[last].Offset {
+		return
+	}
+	request := block.Request{Offset: command.offset, Length: min(command.remaining, c.cachedExtents[last].Offset-command.offset)}
+	c.statusLength, command.remaining = minStatusLength, 0
+	c.sendDescriptors(command, &request, 0, 1, findAllocation(c.cachedExtents))
 }
 
 // sendDescriptors sends the chunk of base:allocation if index is 0, and otherwise that of bitmapNames[index-1].

@@ -34,6 +34,31 @@ func TestQueriesForOneExtentListLittleMoreThanTheVolume(t *testing.T) {
 	require.Less(t, listedBytes.Load(), int64(32*deviceSize))
 }
 
+func TestQueriesForOneExtentShareTheListingsOfAnImmutableExport(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	var listingCount atomic.Int64
+	f.device.SetHook(func(request *block.Request, complete func(error)) {
+		if request.Op == block.OpExtents {
+			listingCount.Add(1)
+		}
+		complete(nil)
+	})
+	conn := f.connect(t)
+	for offset := uint64(0); offset < 4<<20; offset += (1 + random.Uint64N(4)) * block.Size {
+		send(t, conn, encodeRequest(commandWrite, 0, offset, block.Size), generateData(block.Size))
+		require.Zero(t, receiveErrorCode(t, conn))
+	}
+	require.NoError(t, conn.Close())
+
+	arguments := []string{"map", "--output=json", "-f", "raw", "nbd+unix:///vm?socket=" + f.path}
+	expected := runTool(t, "qemu-img", arguments...)
+	uncachedCount := listingCount.Swap(0)
+	require.Greater(t, uncachedCount, int64(500))
+	f.isImmutable.Store(true)
+	require.Equal(t, expected, runTool(t, "qemu-img", arguments...))
+	require.Less(t, listingCount.Load(), uncachedCount/20)
+}
+
 func TestStatusOfRandomDeltaMatchesEachExtent(t *testing.T) {
 	const extentCount = 12
 	for seed := range uint64(500) {

@@ -50,6 +50,9 @@ type connection struct {
 
 	// statusLength bounds the range of a block status query for one extent. It is 0 before the first reply.
 	statusLength int64
+	// cachedExtents has the first extents from cachedOffset on. Its last one may be incomplete.
+	cachedExtents []block.Extent
+	cachedOffset  int64
 
 	header       [requestHeaderSize]byte
 	headerLength int

@@ -90,6 +90,7 @@ func (c *connection) receiveHeader() bool {
 		c.exclusive = next
 	case next.kind == commandBlockStatus && next.flags&flagReqOne != 0 && c.statusLength > 0:
 		next.remaining = min(next.remaining, c.statusLength)
+		c.sendCachedStatus(next)
 	}
 	c.current = next
 	return true

@@ -79,6 +79,8 @@ type Export struct {
 	// With Delta, base:allocation reports only the extents in that set as data or zeros. No set may change.
 	Bitmaps map[string]*rangeset.Set
 	Delta   *rangeset.Set
+	// IsImmutable means that the content of Device never changes, so a list of its extents stays valid.
+	IsImmutable bool
 	// IsWritable decides the read-only flag, and is called on the loop before each write is submitted.
 	IsWritable func() bool
 	// OmitsReadOnlyFlag serves a client that may be reconnecting: QEMU 7.2 aborts if it then finds the flag. Its writes still fail.

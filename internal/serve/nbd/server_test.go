@@ -35,6 +35,8 @@ type fixture struct {
 	openCount  atomic.Int64
 	isReadOnly atomic.Bool
 	isMissing  atomic.Bool
+	// isImmutable is Export.IsImmutable.
+	isImmutable atomic.Bool
 	// hasAllocationRequest describes the latest Open.
 	hasAllocationRequest atomic.Bool
 }
@@ -62,6 +64,7 @@ func (f *fixture) Open(request OpenRequest) (Export, error) {
 	return Export{
 		Loop: f.loop, Device: f.device, Size: deviceSize, Context: context.Background(), Bitmaps: map[string]*rangeset.Set{"monday": {}},
 		IsWritable: func() bool { return !f.isReadOnly.Load() }, Release: func(bool) { f.openCount.Add(-1) },
+		IsImmutable: f.isImmutable.Load(),
 	}, nil
 }
 
