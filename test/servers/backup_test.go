@@ -15,6 +15,8 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/tools/backup"
+	"twindisk/test/campaign/powerloss"
+	"twindisk/test/pairtest"
 	"twindisk/test/servers"
 )
 
@@ -63,7 +65,22 @@ func checkGuestBackup(t *testing.T, path string) (step int) {
 
 func TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover(t *testing.T) {
 	t.Parallel()
-	p, directory := servers.Start(t, servers.Libvirt, 0), t.TempDir()
+	schedule := backupSchedule{backupCount: 20, migration: 5, returnMigration: 9, powerOff: 12, boot: 15, restored: 7}
+	checkBackupsOfWritingGuest(t, servers.Start(t, servers.Libvirt, 0), schedule)
+}
+
+func TestBackupsOfAWritingGuestOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	p := servers.StartOnSimulatedDisks(t, servers.Libvirt, 0)
+	p.SetDiskFault(powerloss.Fault{Kind: powerloss.SlowDisk}, pairtest.Nodes...)
+	checkBackupsOfWritingGuest(t, p, backupSchedule{backupCount: 5, migration: 1, returnMigration: 2, powerOff: 3, boot: 4, restored: 1})
+}
+
+// backupSchedule has the index of the backup that follows each event, and of the one that is restored at the end.
+type backupSchedule struct{ backupCount, migration, returnMigration, powerOff, boot, restored int }
+
+func checkBackupsOfWritingGuest(t *testing.T, p *servers.Pair, schedule backupSchedule) {
+	directory := t.TempDir()
 	runHostTool(t, "/sbin/mkfs.ext4", "-q", "-b", "4096", directory+"/blank", "64M")
 	p.Servers[nodeA].RunTwindisk("volume", "import", "vm00", directory+"/blank", "--format", "raw", "--sparse")
 	p.StartVMs(servers.VM{Name: "web", Volume: "vm00", Script: steppingScript})
@@ -77,16 +94,17 @@ func TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover(t *testing.T) {
 	primary, host := nodeA, nodeA
 	var times []string
 	steps := []int{0}
-	for index := range 20 {
+	for index := range schedule.backupCount {
 		switch index {
-		case 5, 9: // In between, the guest's writes are forwarded.
+		case schedule.migration, schedule.returnMigration: // In between, the guest's writes are forwarded.
 			p.RunCommand(primary, 0, "vms", "migrate", "web")
 			host = host.Peer()
-		case 12:
+		case schedule.powerOff:
+			p.AwaitInSync()
 			p.Servers[nodeA].PowerOff()
 			primary, host = nodeB, nodeB
 			p.WaitForVM("web", admin.VMRunning, nodeB)
-		case 15:
+		case schedule.boot:
 			p.Boot(nodeA)
 		}
 		waitForSteps(host)
@@ -101,11 +119,11 @@ func TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover(t *testing.T) {
 
 	p.AwaitInSync()
 	p.RunCommand(nodeB, 0, "vms", "stop", "web")
-	p.Servers[nodeB].RunTwindisk("backup", "restore", directory, times[7], "--in-place")
+	p.Servers[nodeB].RunTwindisk("backup", "restore", directory, times[schedule.restored], "--in-place")
 	p.RunCommand(nodeB, 0, "vms", "start", "web")
 	p.WaitUntil("the guest boots from the backup", func() bool {
-		return strings.Contains(p.ReadConsole(nodeB, "web"), fmt.Sprintf("booted after step %d.", steps[8]))
+		return strings.Contains(p.ReadConsole(nodeB, "web"), fmt.Sprintf("booted after step %d.", steps[schedule.restored+1]))
 	})
 	waitForSteps(nodeB)
-	require.NotRegexp(t, "(?i)error|exit status|panic", p.ReadConsole(nodeA, "web")+p.ReadConsole(nodeB, "web"))
+	requireNoMatchingLine(t, "error|exit status|panic", p.ReadConsole(nodeA, "web")+p.ReadConsole(nodeB, "web"))
 }

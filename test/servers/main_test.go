@@ -2,6 +2,7 @@ package servers_test
 
 import (
 	"flag"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/test/pairtest"
-	"twindisk/test/program"
 	"twindisk/test/servers"
 )
 
@@ -27,7 +27,7 @@ var (
 func TestMain(m *testing.M) {
 	flag.Parse()
 	pairtest.WaitTimeout += time.Duration(*idleVMCount) * 10 * time.Second
-	pairtest.RunTests(m, program.PowerLoss)
+	pairtest.RunTests(m)
 }
 
 func runForEachHook(t *testing.T, test func(t *testing.T, hook servers.Hook)) {
@@ -70,10 +70,16 @@ func waitForChecks(t *testing.T, p *servers.Pair, node block.NodeID, name string
 	})
 }
 
+// requireNoMatchingLine ignores case. Unlike require.NotRegexp, it prints only the first line that matches pattern.
+func requireNoMatchingLine(t *testing.T, pattern, consoles string) {
+	t.Helper()
+	require.Empty(t, regexp.MustCompile("(?i).*(?:"+pattern+").*").FindString(consoles), "a guest has printed an error")
+}
+
 func requireNoErrors(t *testing.T, p *servers.Pair, name string) {
 	t.Helper()
 	consoles := p.ReadConsole(nodeA, name) + p.ReadConsole(nodeB, name)
-	require.NotRegexp(t, "(?i)error|differ|cmp:|dd:|exit status|panic|not a head", consoles)
+	requireNoMatchingLine(t, "error|differ|cmp:|dd:|exit status|panic|not a head", consoles)
 	require.LessOrEqual(t, strings.Count(consoles, "booted"), 1)
 }
 

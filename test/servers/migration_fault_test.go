@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
@@ -46,9 +47,9 @@ type migration struct {
 
 var migratedNames = []string{vhostVM.Name, nbdVM.Name}
 
-func startMigrationFixture(t *testing.T, source block.NodeID, configure ...func(*config.Node)) *migration {
+func startMigrationFixture(t *testing.T, start servers.StartFunc, source block.NodeID, configure ...func(*config.Node)) *migration {
 	m := &migration{t: t, source: source, destination: source.Peer()}
-	m.Pair = servers.Start(t, servers.QEMU, 2, append(configure, m.link.Carry(t))...)
+	m.Pair = start(t, servers.QEMU, 2, append(configure, m.link.Carry(t))...)
 	m.StartVMs(withScript(vhostVM, counterScript), withScript(nbdVM, counterScript))
 	m.waitForWrites(nodeA)
 	if source == nodeB {
@@ -78,10 +79,21 @@ func (m *migration) runMonitorCommand(command string) {
 	}
 }
 
+// requireRunningCommand reports the error of a migration that has ended before its step, instead of a later timeout.
+func (m *migration) requireRunningCommand() {
+	m.t.Helper()
+	var info unix.Siginfo
+	require.NoError(m.t, unix.Waitid(unix.P_PID, m.command.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil))
+	if info.Signo != 0 {
+		m.t.Fatalf("`vms migrate` has exited with %d before the step:\n%s", m.command.AwaitExitCode(), &m.command.ErrorOutput)
+	}
+}
+
 func (m *migration) waitForStatus(status string) {
 	m.t.Helper()
 	for _, name := range migratedNames {
 		m.WaitUntil("the migration of "+name+" is "+status, func() bool {
+			m.requireRunningCommand()
 			return strings.Contains(m.RunMonitorCommand(m.source, name, "info migrate"), "status: "+status)
 		})
 	}
@@ -228,25 +240,41 @@ func TestOneVMRunsWithEveryWriteAfterAFaultInAMigration(t *testing.T) {
 		"from-a/offered/freeze-of-destination", "from-a/written/power-off-of-destination", "from-a/sending/freeze-of-destination",
 	}
 	for _, source := range pairtest.Nodes {
-		for stepName, hold := range migrationSteps {
-			for faultName, inject := range listMigrationFaults() {
+		for stepName := range migrationSteps {
+			for faultName := range listMigrationFaults() {
 				name := fmt.Sprintf("from-%s/%s/%s", source, stepName, faultName)
 				if !*isLong && !slices.Contains(shortNames, name) {
 					continue
 				}
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
-					m := startMigrationFixture(t, source)
-					release := hold(m)
-					end := inject(m)
-					release()
-					end()
-					m.command.AwaitExitCode()
-					m.requireOneWriterOfEachVolume(!strings.Contains(faultName, "witness") && !strings.Contains(faultName, "command"))
+					startMigrationFixture(t, servers.Start, source).checkFault(stepName, faultName)
 				})
 			}
 		}
 	}
+}
+
+func TestOneVMRunsWithEveryWriteAfterAFaultInAMigrationOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for stepName, faultName := range map[string]string{"offered": "kill-daemon-of-destination", "written": "power-off-of-destination"} {
+		t.Run(stepName+"/"+faultName, func(t *testing.T) {
+			t.Parallel()
+			m := startMigrationFixture(t, servers.StartOnSimulatedDisks, nodeA)
+			m.SetDiskFault(powerloss.Fault{Kind: powerloss.SlowDisk}, pairtest.Nodes...)
+			m.checkFault(stepName, faultName)
+		})
+	}
+}
+
+// checkFault holds a migration at the step stepName, injects the fault faultName, and checks the guests' writes.
+func (m *migration) checkFault(stepName, faultName string) {
+	release := migrationSteps[stepName](m)
+	end := listMigrationFaults()[faultName](m)
+	release()
+	end()
+	m.command.AwaitExitCode()
+	m.requireOneWriterOfEachVolume(!strings.Contains(faultName, "witness") && !strings.Contains(faultName, "command"))
 }
 
 // requireOneWriterOfEachVolume waits until each guest has one process, which writes. It then checks all consoles.
@@ -255,9 +283,12 @@ func (m *migration) requireOneWriterOfEachVolume(mayHaveRebooted bool) {
 	for _, name := range migratedNames {
 		initialCounts := [2]int{m.countWrites(nodeA, name), m.countWrites(nodeB, name)}
 		m.WaitUntil("the guest "+name+" has one process, which writes", func() bool {
-			status := m.GetStatus(nodeA)
+			status, peerStatus := m.GetStatus(nodeA), m.GetStatus(nodeB)
 			vm := status.FindVM(name)
-			if _, isInSync := m.IsInSync(); !isInSync || vm.State != admin.VMRunning || m.GetVMPID(vm.Node.Peer(), name) != "" {
+			// IsInSync would restart the count at each slow reply of the witness. waitUntilHealthy calls it.
+			isInSync := status.State == admin.InSync && peerStatus.State == admin.InSync && status.Term == peerStatus.Term &&
+				status.Serving != peerStatus.Serving
+			if !isInSync || vm.State != admin.VMRunning || m.GetVMPID(vm.Node.Peer(), name) != "" {
 				initialCounts = [2]int{m.countWrites(nodeA, name), m.countWrites(nodeB, name)}
 				return false
 			}
@@ -278,7 +309,7 @@ func (m *migration) requireOneWriterOfEachVolume(mayHaveRebooted bool) {
 		m.t.Logf("guest %s has booted %d times", name, bootCount)
 		if !mayHaveRebooted {
 			require.Equal(m.t, 1, bootCount)
-			require.NotRegexp(m.t, "(?i)error|exit status", consoles)
+			requireNoMatchingLine(m.t, "error|exit status", consoles)
 		}
 	}
 	waitUntilHealthy(m.Pair)
@@ -286,7 +317,7 @@ func (m *migration) requireOneWriterOfEachVolume(mayHaveRebooted bool) {
 
 func TestOnlyTheDestinationMayAttachAndOnlyDuringItsMigration(t *testing.T) {
 	t.Parallel()
-	m := startMigrationFixture(t, nodeA, pairtest.DelayTakeover)
+	m := startMigrationFixture(t, servers.Start, nodeA, pairtest.DelayTakeover)
 	requireOthersRefused := func() {
 		t.Helper()
 		for _, server := range m.Servers {
@@ -331,18 +362,18 @@ func TestOnlyTheDestinationMayAttachAndOnlyDuringItsMigration(t *testing.T) {
 
 func TestVMsMigrateToANodeThatIsResyncing(t *testing.T) {
 	t.Parallel()
-	m := startMigrationFixture(t, nodeA)
+	m := startMigrationFixture(t, servers.StartOnSimulatedDisks, nodeA)
 	m.RunCommand(nodeA, 0, "volume", "create", "missed", "--size", "32M", "--sparse")
 	signalDaemon(m, nodeB, syscall.SIGKILL)
 	m.AwaitDegraded(nodeA)
 	m.WriteVolume(nodeA, "missed", 0, pairtest.GenerateData(1, 32<<20))
 	// Beside the guests, this disk needs longer for the resync than the VMs for their migration.
-	require.NoError(t, powerloss.SetFault(m.LoadConfig(nodeB), powerloss.Fault{Kind: powerloss.SlowDisk, ImagesOnly: true}))
+	m.SetDiskFault(powerloss.Fault{Kind: powerloss.SlowDisk, ImagesOnly: true}, nodeB)
 	m.Servers[nodeB].StartNode()
 	m.WaitUntil("the resync runs", func() bool { return m.GetStatus(nodeA).Resync.Running })
 	m.RunCommand(nodeA, 0, "vms", "migrate", "--all")
 	m.waitForWrites(nodeB)
 	t.Logf("the resync after the migration: %+v", m.GetStatus(nodeA).Resync)
-	require.NoError(t, powerloss.SetFault(m.LoadConfig(nodeB), powerloss.Fault{}))
+	m.SetDiskFault(powerloss.Fault{}, nodeB)
 	m.requireOneWriterOfEachVolume(false)
 }

@@ -167,10 +167,10 @@ func TestLostServerRestartsOnlyItsOwnVMs(t *testing.T) {
 
 func TestVMsLeaveAServerWhoseDiskHasFailed(t *testing.T) {
 	t.Parallel()
-	p := servers.Start(t, servers.QEMU, 2)
+	p := servers.StartOnSimulatedDisks(t, servers.QEMU, 2)
 	p.StartVMs(withScript(vhostVM, checkedFilesScript), nbdVM)
 	waitForChecks(t, p, nodeA, "vhost")
-	require.NoError(t, powerloss.SetFault(p.LoadConfig(nodeA), powerloss.Fault{Kind: powerloss.FailingWrites}))
+	p.SetDiskFault(powerloss.Fault{Kind: powerloss.FailingWrites}, nodeA)
 	p.AwaitDegraded(nodeB)
 	waitForChecks(t, p, nodeA, "vhost")
 	p.RunCommand(nodeA, 0, "vms", "stop", "nbd")

@@ -1,7 +1,6 @@
 package servers
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,7 +13,9 @@ import (
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/daemon/config"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
+	"twindisk/test/program"
 	"twindisk/test/qemuvm"
 )
 
@@ -37,14 +38,30 @@ type Pair struct {
 	t                   *testing.T
 }
 
+// StartFunc is Start or StartOnSimulatedDisks.
+type StartFunc func(t *testing.T, hook Hook, volumeCount int, configure ...func(*config.Node)) *Pair
+
 // Start returns an in-sync pair with hook for all events, and with the volumes vm00, vm01 and so on of 64 MiB.
 func Start(t *testing.T, hook Hook, volumeCount int, configure ...func(*config.Node)) *Pair {
+	return startPair(t, false, hook, volumeCount, configure)
+}
+
+// StartOnSimulatedDisks is Start for a test that calls SetDiskFault. TMPDIR should be a tmpfs: the simulated disk reads
+// the real one on the node's event loops, so a stall of that disk also stops the node's heartbeats.
+func StartOnSimulatedDisks(t *testing.T, hook Hook, volumeCount int, configure ...func(*config.Node)) *Pair {
+	return startPair(t, true, hook, volumeCount, configure)
+}
+
+func startPair(t *testing.T, hasSimulatedDisks bool, hook Hook, volumeCount int, configure []func(*config.Node)) *Pair {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can create the namespaces of a server")
 	}
 	p := &Pair{Hook: hook, t: t}
 	p.Pair = pairtest.Start(t, volumeCount, 64<<20, configure...)
 	p.StopInSync()
+	if hasSimulatedDisks {
+		p.Executable = program.Build(t, "twindisk", program.PowerLoss)
+	}
 	p.DefinitionDirectory = filepath.Join(p.Directory, "definitions")
 	require.NoError(t, os.Mkdir(p.DefinitionDirectory, 0o755))
 	require.NoError(t, os.Chmod(p.Directory, 0o755))
@@ -82,25 +99,13 @@ func (p *Pair) configureServer(node block.NodeID) {
 // Boot starts the server of node.
 func (p *Pair) Boot(node block.NodeID) { p.Servers[node].Boot(p.Hook == Libvirt) }
 
-func (p *Pair) logVMs() {
-	if !p.t.Failed() {
-		return
-	}
-	for _, server := range p.Servers {
-		status := p.GetStatus(server.node)
-		vms, _ := json.Marshal(status.VMs)
-		p.t.Logf("node %s has the VMs %s, and the problems %q", server.node, vms, status.Problems)
-	}
-	for _, pattern := range []string{"?/*.log", "?/logs/qemu/*.log", "?/consoles/*.console"} {
-		paths, _ := filepath.Glob(filepath.Join(p.Directory, pattern))
-		for _, path := range paths {
-			text := pairtest.ReadText(path)
-			startIndex := len(text) - 1500
-			if traceIndex := strings.Index(text, "Call Trace:"); traceIndex >= 0 { // A guest's first oops has the cause.
-				startIndex = traceIndex - 3000
-			}
-			p.t.Logf("%s:\n%.8000s", path, text[max(0, startIndex):])
-		}
+// SetDiskFault applies fault to the disks of nodes, which must be those of StartOnSimulatedDisks.
+func (p *Pair) SetDiskFault(fault powerloss.Fault, nodes ...block.NodeID) {
+	p.t.Helper()
+	for _, node := range nodes {
+		settings := p.LoadConfig(node)
+		require.DirExists(p.t, powerloss.GetDirectory(settings), "node %s has no simulated disk", node)
+		require.NoError(p.t, powerloss.SetFault(settings, fault))
 	}
 }
 
