@@ -112,6 +112,11 @@ func (p *Pair) isExclusionBlocked(s *session) bool {
 
 // handlePrepare is the secondary's part of linkVolumes.
 func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summaries, error) {
+	if prepare := p.options.PrepareRejoin; prepare != nil && !s.listed[p.options.Self] && !s.IsReady() {
+		if err := s.Run(t, func(t *task.Task) error { return t.Offload(func() error { prepare(); return nil }) }); err != nil {
+			return nil, err
+		}
+	}
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { _, isListed := other[v.entry.ID]; return !isListed })
 	own, err := p.beginMerges(t, s, volumes)
 	if err != nil {

@@ -80,6 +80,8 @@ type Options struct {
 	OnSlowStart func()
 	// OnResyncChange, unless it is nil, is told when the primary starts and ends a resync. It must not block.
 	OnResyncChange func(isRunning bool)
+	// PrepareRejoin, unless it is nil, runs outside the loops before an excluded secondary takes part in the guests' writes. It may block.
+	PrepareRejoin func()
 	// OnPeerContact, unless it is nil, follows each control message and progress notice of the peer. It must not block.
 	OnPeerContact func()
 	// BeginContentChange, unless it is nil, precedes a repair that may change what guests read from the volume with name,

@@ -63,6 +63,8 @@ type node struct {
 	service  *service
 	revoked  *pki.RevocationList
 	runState *runState
+	// prefaultOnce is prefaultHeap. An excluded node calls it before it rejoins, since each write would then wait for it.
+	prefaultOnce func()
 	// storeErr is why the data directory cannot be used.
 	storeErr error
 	// closers run in reverse order. They release what could hinder the next process; its exit releases the rest.
@@ -77,7 +79,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 	defer logging.Flush(logger)
 	tuneRuntime()
 	go growDescriptorTable()
-	n := &node{config: settings, logger: logger}
+	n := &node{config: settings, logger: logger, prefaultOnce: sync.OnceFunc(prefaultHeap)}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	err := n.start(ctx, stop)
@@ -85,7 +87,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 		logger.Info("started", "version", version.Get())
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
 		go n.publishStatus(ctx)
-		time.AfterFunc(prefaultDelay, prefaultHeap)
+		time.AfterFunc(prefaultDelay, n.prefaultOnce)
 		<-ctx.Done()
 		if err = n.stop(); errors.Is(err, pair.ErrIncompleteImages) && errors.Is(context.Cause(ctx), ErrRestart) {
 			err = nil // The next process has the log.
@@ -144,6 +146,7 @@ func (n *node) start(ctx context.Context, stop context.CancelCauseFunc) error {
 		return err
 	}
 	options.GetCertificateExpiry, options.HoldSentinel = certificates.ownExpiry.Load, sentinels.Hold
+	options.PrepareRejoin = n.prefaultOnce
 	space := &spaceMonitor{}
 	options.Host = host{n.frontend.vms, space}
 	options.PrepareFiles = func(t *task.Task) error { return rewriteCopyOnWriteFiles(t, options.MetadataDirectory, n.logger) }
