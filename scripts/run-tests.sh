@@ -5,7 +5,7 @@
 # and the fault points, which need only CPU time, run before them. So do the compiler, test/pairtest,
 # which builds the programs, and CONCURRENT_COMMAND, if that is set.
 # The tests start hundreds of pairs, whose syncs would saturate one disk, so most keep their files in
-# TMPFS_DIRECTORY (default: /dev/shm). Those in disk_packages and exclusive_packages use TMPDIR.
+# TMPFS_DIRECTORY (default: /dev/shm). Those in disk_packages and test/knownbugs use TMPDIR.
 # Two packages run last, one at a time: test/servers emulates dozens of guests, and some expected
 # failures fill a disk's queue or a CPU on purpose.
 set -euo pipefail
@@ -77,8 +77,11 @@ if ((${#unit_packages[@]})); then
 fi
 finish_phase "The real-time phase"
 
-if ((${#exclusive_packages[@]})); then
-	"${command[@]}" -p 1 "${exclusive_packages[@]}" "$@" || exit_status=1
-fi
+for package in "${exclusive_packages[@]}"; do
+	case $package in
+	*/test/servers) "${in_memory[@]}" "${command[@]}" "$package" "$@" ;;
+	*) "${command[@]}" "$package" "$@" ;;
+	esac || exit_status=1
+done
 finish_phase "The last phase"
 exit $exit_status
