@@ -36,6 +36,13 @@ type Restored struct {
 // Restore gives volumes the content of a backup. They count as unfinished imports, which no guest can open, until all
 // have that content durably, from files that have matched their digests.
 func (d *Directory) Restore(ctx context.Context, node Node, backup Backup, options RestoreOptions) ([]Restored, error) {
+	var names []string
+	for _, source := range backup.Volumes {
+		names = append(names, source.Name+options.Suffix)
+	}
+	if _, err := importer.WaitForDetachedVolumes(ctx, node.Service, names...); err != nil {
+		return nil, err
+	}
 	status, err := node.readStatus(ctx)
 	if err != nil {
 		return nil, err

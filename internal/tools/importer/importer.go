@@ -88,7 +88,7 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	}
 	defer lock.Close()
 
-	status, err := waitForDetachedImport(ctx, service, options.Name)
+	status, err := WaitForDetachedVolumes(ctx, service, options.Name)
 	if err != nil {
 		return err
 	}
@@ -120,14 +120,15 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
 }
 
-// waitForDetachedImport returns the node's status once no volume called name is attached, or after 5 s. One counts
-// as attached until the node has released an earlier command's connection, and a restarted node has its peer's first report.
-func waitForDetachedImport(ctx context.Context, service admin.Service, name string) (status admin.Status, err error) {
+// WaitForDetachedVolumes returns the node's status once no volume in names is attached, or after 5 s. One counts as
+// attached until the last requests of a closed connection have ended, and a restarted node has its peer's first report.
+func WaitForDetachedVolumes(ctx context.Context, service admin.Service, names ...string) (status admin.Status, err error) {
 	const pollInterval, timeout = 50 * time.Millisecond, 5 * time.Second
 	for deadline := time.Now().Add(timeout); ; {
 		status, err = service.GetStatus(ctx)
-		index := findVolume(status.Volumes, name)
-		isAttached := err == nil && index >= 0 && status.Volumes[index].Attached
+		isAttached := err == nil && slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool {
+			return volume.Attached && slices.Contains(names, volume.Name)
+		})
 		if !isAttached || time.Now().After(deadline) || !delay.Sleep(ctx, pollInterval) {
 			return status, err
 		}
