@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/mirror/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -138,4 +139,38 @@ func TestExpectedFailureL210(t *testing.T) {
 
 func TestExpectedFailureK13(t *testing.T) {
 	expectWrongOutcome(t, "damage on b, write", "reports", "reads v1")
+}
+
+// Both nodes are listed, so after the restart the open record could be that of an acknowledged write.
+func TestExpectedFailureS1034(t *testing.T) {
+	useBasePath(t)
+	runScenario(t, func(c *scenario) {
+		c.failWritesAroundRestart(c.writeColdBlockOnBothNodes(), func() {
+			c.crashAndRestart(c.primary)
+			c.RunFor(settleTime)
+			c.awaitInSync()
+		})
+		err := c.readColdBlock(0)
+		expectViolation("has failed", func() { require(err == nil, "the read of the intact block has failed: %v", err) })
+	})
+}
+
+// The image has the whole content of a failed write, and no damage.
+func TestExpectedFailureS994(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		acknowledged, disk := c.writeColdBlockOnBothNodes(), c.Hosts[c.primary].Disk
+		c.excludeSecondary()
+		disk.Faults = unusableColdImage
+		c.failColdWrite()
+		failed := make([]byte, block.Size)
+		fillStamp(failed, c.lastStamp)
+		c.failColdWrite()
+		disk.Faults = world.DiskFaults{}
+		disk.SetBlock(coldPath, 0, failed)
+		require(c.readColdBlock(0) != nil, "a bad block was served")
+		c.start(c.secondary)
+		c.awaitInSync()
+		c.requireColdContent(acknowledged)
+		expectViolation("checksum-mismatch", func() { c.requireCauses(divergence.ReadError, divergence.NoGoodCopy) })
+	})
 }

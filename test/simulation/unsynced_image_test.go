@@ -147,3 +147,82 @@ func TestRepeatedFailedWritesKeepChecksumOfAcknowledgedOne(t *testing.T) {
 		c.requireRecovery(divergence.ReadError)
 	})
 }
+
+var unusableColdImage = world.DiskFaults{PathSuffix: coldPath, ReadErrorRate: 1, WriteErrorRate: 1}
+
+// writeColdBlockOnBothNodes returns the content of block 0, which both images then have.
+func (c *scenario) writeColdBlockOnBothNodes() []byte {
+	c.createColdVolume()
+	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+	c.RunFor(settleTime)
+	return bytes.Clone(c.Hosts[c.primary].Disk.GetDurableBlock(coldPath, 0))
+}
+
+func (c *scenario) failColdWrite() {
+	require(c.writeBlocks(c.primary, coldVolume, 0, 1) != nil, "a write without an image has succeeded")
+}
+
+func (c *scenario) requireColdContent(expected []byte) {
+	requireNoError(c.readColdBlock(0))
+	for id, host := range c.Hosts {
+		require(bytes.Equal(host.Disk.GetDurableBlock(coldPath, 0), expected), "the image of host %d lacks the acknowledged write", id)
+	}
+}
+
+// The second write makes the block bad, so its torn copy cannot stand. Only the peer has the acknowledged write.
+func TestTornRepeatedWriteIsRepairedFromPeer(t *testing.T) {
+	for name, beforeReturn := range map[string]func(*scenario){
+		"decided by a read":       func(c *scenario) { require(c.readColdBlock(0) != nil, "a bad block was served") },
+		"decided by the resync":   func(*scenario) {},
+		"decided after a restart": func(c *scenario) { c.crash(c.primary); c.restartAlone() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				acknowledged, disk := c.writeColdBlockOnBothNodes(), c.Hosts[c.primary].Disk
+				c.excludeSecondary()
+				disk.Faults = unusableColdImage
+				c.failColdWrite()
+				c.failColdWrite()
+				disk.Faults = world.DiskFaults{}
+				disk.DamageBlock(coldPath, 0)
+				beforeReturn(c)
+				c.start(c.secondary)
+				c.awaitInSync()
+				c.requireColdContent(acknowledged)
+				c.requireRecovery(divergence.ReadError, divergence.NoGoodCopy, divergence.ChecksumMismatch)
+			})
+		})
+	}
+}
+
+// failWritesAroundRestart leaves content in block 0 of both images, and readable.
+func (c *scenario) failWritesAroundRestart(content []byte, restart func()) {
+	for _, host := range c.Hosts {
+		host.Disk.Faults = unusableColdImage
+	}
+	c.failColdWrite()
+	restart()
+	c.failColdWrite()
+	for _, host := range c.Hosts {
+		host.Disk.SetBlock(coldPath, 0, content) // No write has reached the device.
+		host.Disk.Faults = world.DiskFaults{}
+	}
+}
+
+func TestRestartBetweenFailedWritesKeepsChecksumOfAcknowledgedOne(t *testing.T) {
+	stopFunctions := map[string]func(*scenario, block.NodeID){"crash": (*scenario).crash, "stop": func(c *scenario, id block.NodeID) { c.stopAndWait(id) }}
+	for name, stopNode := range stopFunctions {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				acknowledged := c.writeColdBlockOnBothNodes()
+				c.excludeSecondary()
+				c.failWritesAroundRestart(acknowledged, func() {
+					stopNode(c, c.primary)
+					c.restartAlone()
+				})
+				c.requireColdContent(acknowledged)
+				c.requireRecovery(divergence.ReadError)
+			})
+		})
+	}
+}

@@ -27,7 +27,9 @@ type OpenCopy struct {
 	IsBad bool
 	// IsReplaced means that the image is not the one that the write was changing. It is no previous or torn copy.
 	IsReplaced bool
-	Record     RecordState
+	// IsUnacknowledged means that the node knows that the write of its open record was not acknowledged.
+	IsUnacknowledged bool
+	Record           RecordState
 	// Expected is the checksum in the node's table: the one from before the record, or with Closed its result.
 	Expected checksum.Sum
 }
@@ -74,7 +76,7 @@ func DecideOpenBlock(b OpenBlock) OpenDecision {
 	newSum, previousSum := b.getNewSum(), b.getPreviousSum()
 	newSource := slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.has(newSum) })
 	previousSource := slices.IndexFunc(b.Copies, func(c OpenCopy) bool { return c.has(previousSum) && !c.IsReplaced })
-	isClosed := slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Closed })
+	isClosed := b.isClosed()
 	isBad := slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsBad })
 	switch {
 	case newSource != NoSource: // Row 1.
@@ -92,8 +94,17 @@ func DecideOpenBlock(b OpenBlock) OpenDecision {
 }
 
 // AbandonOpenBlock is row 5. It also ends LeaveOpen, before a write replaces the block or a node is readmitted.
+// Only one checksum can stay, and that of an acknowledged write never yields to that of an unacknowledged one.
 func AbandonOpenBlock(b OpenBlock) OpenDecision {
+	isUnacknowledged := !b.isClosed() && slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.IsUnacknowledged })
+	if previousSum := b.getPreviousSum(); isUnacknowledged && isKnown(previousSum) {
+		return OpenDecision{MarkBad, NoSource, previousSum}
+	}
 	return OpenDecision{MarkBad, NoSource, b.getNewSum()}
+}
+
+func (b OpenBlock) isClosed() bool {
+	return slices.ContainsFunc(b.Copies, func(c OpenCopy) bool { return c.Record == Closed })
 }
 
 // getNewSum returns N, which the checksum in a close entry replaces.

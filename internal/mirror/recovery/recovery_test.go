@@ -76,6 +76,16 @@ func TestDecideOpenBlock(t *testing.T) {
 		"bad before the write": {
 			[]OpenCopy{{Content: torn}, {Content: torn, IsBad: true}}, OpenDecision{MarkBad, NoSource, next},
 		},
+		"bad before a write that has failed": {
+			[]OpenCopy{{Content: torn, IsBad: true, IsUnacknowledged: true}}, OpenDecision{MarkBad, NoSource, previous},
+		},
+		"a write has failed, and E is lost": {
+			[]OpenCopy{{Content: torn, Expected: checksum.Lost, IsUnacknowledged: true}}, OpenDecision{MarkBad, NoSource, next},
+		},
+		"a write has failed, but the peer has closed it": {
+			[]OpenCopy{{Content: torn, IsUnacknowledged: true}, {Content: damaged, Record: Closed, Expected: next}},
+			OpenDecision{MarkBad, NoSource, next},
+		},
 		"closed, and only the previous content is left": {
 			[]OpenCopy{{Content: previous}, {Content: previous, Record: Closed, Expected: next}},
 			OpenDecision{MarkBad, NoSource, next},

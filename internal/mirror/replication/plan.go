@@ -170,6 +170,9 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 		} else if found.IsAdopted {
 			added.Record = recovery.Adopted
 		}
+		// Before a readmission, only a known failure lets the peer's older copy replace an unreadable one, which may hold the whole write.
+		isInterrupted := found.IsOfOwnSeries && !precedesReadmission && !faultpoint.IsActive("restart-forgets-unacknowledged-write")
+		added.IsUnacknowledged = isInterrupted || found.HasFailed && !faultpoint.IsActive("failed-write-replaces-checksum")
 		input.Copies = append(input.Copies, added)
 	}
 	decision := recovery.DecideOpenBlock(input)
@@ -185,12 +188,6 @@ func (r *reconciliation) planOpenBlock(b *examinedBlock) (plan, checksum.Sum) {
 	}
 	if decision.Action == recovery.LeaveOpen && (r.job.precedesWrite || precedesReadmission) {
 		decision = recovery.AbandonOpenBlock(input)
-		// Only one checksum can stay. Either version may follow a failed write, and the earlier one is on more disks.
-		own := &b.copies[local]
-		isUnacknowledged := own.HasFailed && own.OpenPosition == newest && !isClosed && !faultpoint.IsActive("failed-write-replaces-checksum")
-		if isUnacknowledged && own.Stored < checksum.Lost {
-			decision.Sum = own.Stored
-		}
 	}
 	switch decision.Action {
 	case recovery.LeaveOpen:

@@ -40,7 +40,9 @@ func (r *Replica) applyEntry(e *entry) {
 		if !faultpoint.IsActive("bitmap-omits-replayed-record") {
 			r.MarkChanged(e.blocks)
 		}
-		r.open.insert(openRecord{Record: record, isAdopted: e.flags&flagAdopted != 0}, r.supersedeRecord)
+		added := openRecord{Record: record, isAdopted: e.flags&flagAdopted != 0}
+		added.isOfOwnSeries = !added.isAdopted && r.state.OwnSeriesStart != 0 && uint64(e.position) > r.state.OwnSeriesStart
+		r.open.insert(added, r.supersedeRecord)
 	case kindClose:
 		last := e.position + Position(e.blocks.Count) - 1
 		r.open.removeBetween(e.position, last, func(closed Record) { r.storeResult(closed, e.flags) })

@@ -26,6 +26,9 @@ type Copy struct {
 	IsAdopted bool
 	// HasFailed means that MarkFailed has named the open record. It is not sent to the peer.
 	HasFailed bool
+	// IsOfOwnSeries means that an earlier process has left the record open while it served alone, and so has not
+	// acknowledged the write. It is not sent to the peer.
+	IsOfOwnSeries bool
 	// MayBeVolatile means that the image could not be synced, and that the block has an open record but no payload.
 	MayBeVolatile                bool
 	IsUnreadable, IsBad, IsDirty bool
@@ -60,7 +63,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		for index := part.Blocks.First; index < part.Blocks.End(); index++ {
 			found := &copies[index-blocks.First]
 			found.OpenPosition, found.OpenSum, found.IsAdopted = part.Position, part.GetSum(index), part.isAdopted
-			found.HasFailed = part.hasFailed
+			found.HasFailed, found.IsOfOwnSeries = part.hasFailed, part.isOfOwnSeries
 			isLogged := r.Image.payloads.byIndex[index] != nil && !faultpoint.IsActive("logged-block-counts-as-volatile")
 			found.MayBeVolatile = syncErr != nil && !isLogged
 		}

@@ -30,6 +30,8 @@ type openRecord struct {
 	isAdopted bool
 	// hasFailed means that the guest has got an error for the write. Only this process knows that.
 	hasFailed bool
+	// isOfOwnSeries means that a start has found the record, and that the node had appended it without its peer.
+	isOfOwnSeries bool
 }
 
 // slice returns the part of r for blocks, which lie within r.Blocks.
