@@ -59,12 +59,13 @@ type Target struct {
 
 func (r *Registry) newGrant(c *client, target Target) *grant {
 	isRestoreAllowed := !target.RestoreSaveID.IsZero()
-	return &grant{
+	fields := grantFields{
 		Grant: token.Grant{VolumeID: target.VolumeID, Token: r.drawID(), SaveID: target.RestoreSaveID}, Name: target.Name,
 		UsesNBD: target.Access.UsesNBD(), IsExclusive: target.IsExclusive || c.Kind == VM || !target.Access.UsesNBD(),
 		IsRestoreAllowed: isRestoreAllowed, AcceptsAnyIndex: isRestoreAllowed,
-		NeedsToken: target.NeedsToken, disconnectedAt: r.options.Scheduler.Now(),
+		NeedsToken: target.NeedsToken,
 	}
+	return &grant{grantFields: fields, disconnectedAt: r.options.Scheduler.Now()}
 }
 
 // Attach precedes a connection's first request. A client that reconnects continues with its token, and needs no
@@ -85,6 +86,8 @@ func (r *Registry) Attach(t *task.Task, identity Identity, target Target) (*Sess
 		return nil, ErrUnknownURI
 	case identity.Kind == Unidentified && !faultpoint.IsActive("unidentified-client-writes"):
 		return r.newReader(target), nil
+	case identity.Kind == PlainTool:
+		return r.attachPlainTool(t, identity, target)
 	}
 	c, err := r.admitClient(identity)
 	if err != nil {
@@ -110,10 +113,35 @@ func (r *Registry) Attach(t *task.Task, identity Identity, target Target) (*Sess
 	if err != nil {
 		return nil, err
 	}
-	if c.Kind == PlainTool {
-		c, g = r.mergePlainTool(c, g)
-	}
 	return r.newSession(c, g, target), nil
+}
+
+// attachPlainTool admits one connection of each volume at a time, and at most one in a turn of the loop. Otherwise each
+// connection of a burst would be a client until the primary answers, and each call would report them all.
+// It stores nothing, because a PlainTool does not outlive the daemon.
+func (r *Registry) attachPlainTool(t *task.Task, identity Identity, target Target) (*Session, error) {
+	c := &client{Identity: identity, callDeadline: r.options.Scheduler.Now() + r.options.IOHoldTimeout}
+	c.callLock.Lock(t)
+	defer c.callLock.Unlock()
+	previous := r.lastQueuedTools[target.VolumeID]
+	r.lastQueuedTools[target.VolumeID] = c
+	if previous != nil {
+		previous.callLock.Lock(t)
+		previous.callLock.Unlock()
+	}
+	t.Yield()
+	g := r.newGrant(c, target)
+	c.Grants, r.clients = []*grant{g}, append(r.clients, c)
+	err := r.openGrant(t, c, g, target.IsReadOnly)
+	if r.lastQueuedTools[target.VolumeID] == c {
+		delete(r.lastQueuedTools, target.VolumeID)
+	}
+	if err != nil {
+		r.removeGrant(c, g)
+		return nil, err
+	}
+	owner, shared := r.mergePlainTool(c, g)
+	return r.newSession(owner, shared, target), nil
 }
 
 // CheckAdmission fails if this node does not serve the connection, whoever has the volume. It changes nothing.
@@ -169,12 +197,13 @@ func (g *grant) isReplaceable(access Access) bool {
 
 // newReader returns a session that is not recorded, and never writes.
 func (r *Registry) newReader(target Target) *Session {
-	reader := &grant{Grant: token.Grant{VolumeID: target.VolumeID}}
+	reader := &grant{}
+	reader.VolumeID = target.VolumeID
 	reader.setState(refused)
 	return r.newSession(&client{Identity: Identity{Kind: Unidentified}}, reader, target)
 }
 
-// mergePlainTool returns an earlier tool with the same grant if there is one, so that connections need no room.
+// mergePlainTool returns an earlier tool with the same grant if there is one, so that connections do not lengthen the report.
 func (r *Registry) mergePlainTool(c *client, g *grant) (*client, *grant) {
 	for _, other := range r.clients {
 		shared := other.findGrant(g.VolumeID)

@@ -9,6 +9,7 @@
 //	session.go     a connection's block.Device, which adds the token to each request
 //	usage.go       which volumes must not be deleted or rolled back
 //	record.go      the run directory
+//	encoding.go    its JSON
 //	vm_list.go     which VMs must not be restarted
 //	supervisor.go  heartbeats; suspends, resumes, kills and restarts VMs
 //
@@ -85,7 +86,8 @@ const (
 	imported
 )
 
-type grant struct {
+// grantFields has the stored fields of a grant that == can compare.
+type grantFields struct {
 	token.Grant
 	State grantState `json:"state"`
 	// Name is the volume's, which a later volume may have too.
@@ -104,10 +106,7 @@ type grant struct {
 	DetachID token.SaveID `json:"detach_id,omitzero"`
 	// IsRestoreAllowed lets a standby grant claim by its SaveID without a Load.
 	IsRestoreAllowed bool `json:"is_restore_allowed,omitzero"`
-	// StopIndexes has the positions of the first vhost-user queues at their latest stop. A queue that starts at any
-	// other than that or 0 has been restored, which only AcceptsAnyIndex permits.
-	StopIndexes     []uint16 `json:"stop_indexes,omitzero"`
-	AcceptsAnyIndex bool     `json:"accepts_any_index,omitzero"`
+	AcceptsAnyIndex  bool `json:"accepts_any_index,omitzero"`
 	// ImportedTerm is the promotion in which an imported client had the volume.
 	ImportedTerm uint64 `json:"imported_term,omitzero"`
 	// GuestSize is the capacity in bytes that the guest knows, or 0 if that is the volume's.
@@ -115,7 +114,15 @@ type grant struct {
 	// HasRunningQueue lasts from the start of a vhost-user queue until all have stopped in order, also across
 	// connections. Only such a stop tells QEMU a queue's position.
 	HasRunningQueue bool `json:"has_running_queue,omitzero"`
+}
 
+type grant struct {
+	grantFields
+	// StopIndexes has the positions of the first vhost-user queues at their latest stop. A queue that starts at any
+	// other than that or 0 has been restored, which only AcceptsAnyIndex permits.
+	StopIndexes []uint16 `json:"stop_indexes,omitzero"`
+
+	encoding grantEncoding
 	// sharedState is State for the volume's loop.
 	sharedState atomic.Uint32
 	// changeCount tells whether a heartbeat's verdict concerns the present State.
@@ -153,10 +160,13 @@ type client struct {
 	// Snapshots holds the ID of each snapshot that the process has opened, by export name.
 	Snapshots map[string]string `json:"snapshots,omitzero"`
 
+	encoding clientEncoding
 	// callLock is held during each operation that calls the primary, so no claim overtakes a save.
-	callLock  task.Mutex
-	kill      killStage
-	isRemoved bool
+	callLock task.Mutex
+	// callDeadline, unless it is 0, ends the attempts to reach a primary. It counts a PlainTool's wait for earlier ones.
+	callDeadline time.Duration
+	kill         killStage
+	isRemoved    bool
 }
 
 func (c *client) findGrant(volumeID uint64) *grant {

@@ -1,25 +1,25 @@
 package holder
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"twindisk/internal/platform/store"
 )
 
 // The region holds the number of the valid slot, the lease's expiry, and then two slots. Each slot is a length and
 // that much JSON. A store fills the other slot and then changes the number, so a crash leaves a whole record.
 const (
-	regionName                    = "clients"
-	leaseOffset, firstSlotOffset  = 8, 16
-	slotSize, slotLengthFieldSize = 1 << 20, 4
-	regionSize                    = firstSlotOffset + 2*slotSize
-	// maxAdmittedLength leaves every admitted client room for its save IDs.
-	maxAdmittedLength = slotSize / 4
+	leaseOffset, firstSlotOffset, slotLengthFieldSize = 8, 16, 4
+	regionName, regionSize                            = "clients-2", firstSlotOffset + 2*(4<<20)
+	// Release 0.5.0 has smaller slots.
+	oldRegionName, oldRegionSize = "clients", firstSlotOffset + 2*(1<<20)
 )
 
 // record is what outlives the daemon, but not the boot.
@@ -32,9 +32,41 @@ type record struct {
 
 type region []byte
 
+// mapRegion keeps using a region of release 0.5.0 that has a record, so that release still finds its clients if the
+// upgrade fails.
+func mapRegion(volatile store.VolatileStore) (region, error) {
+	old, err := volatile.Map(oldRegionName, oldRegionSize)
+	switch {
+	case store.IsNoSpace(err): // A region that exists needs no space.
+		err = nil
+	case err != nil || region(old).getLength() > 0:
+		return old, err
+	default:
+		err = volatile.Unmap(old)
+	}
+	if err := errors.Join(err, volatile.Remove(oldRegionName)); err != nil {
+		return nil, err
+	}
+	return volatile.Map(regionName, regionSize)
+}
+
+func (r region) getName() string {
+	if len(r) == oldRegionSize {
+		return oldRegionName
+	}
+	return regionName
+}
+
+func (r region) getSlotSize() int { return (len(r) - firstSlotOffset) / 2 }
+
+// getMaxAdmittedLength leaves every admitted client room for its save IDs.
+func (r region) getMaxAdmittedLength() int { return r.getSlotSize() / 4 }
+
 func (r region) getWord(offset int) *atomic.Int64 { return (*atomic.Int64)(unsafe.Pointer(&r[offset])) }
 
-func (r region) getSlot(number int64) []byte { return r[firstSlotOffset+number&1*slotSize:][:slotSize] }
+func (r region) getSlot(number int64) []byte {
+	return r[firstSlotOffset+int(number&1)*r.getSlotSize():][:r.getSlotSize()]
+}
 
 // getLeaseExpiry returns the time since boot until which the node's VMs may run.
 func (r region) getLeaseExpiry() time.Duration { return time.Duration(r.getWord(leaseOffset).Load()) }
@@ -47,9 +79,9 @@ func (r region) getLength() int {
 }
 
 func (r region) loadRecord() (loaded record, err error) {
-	length := r.getLength()
-	if length > slotSize-slotLengthFieldSize {
-		return loaded, fmt.Errorf("its length is %d bytes, and the limit is %d", length, slotSize-slotLengthFieldSize)
+	length, maxLength := r.getLength(), r.getSlotSize()-slotLengthFieldSize
+	if length > maxLength {
+		return loaded, fmt.Errorf("its length is %d bytes, and the limit is %d", length, maxLength)
 	}
 	if length > 0 {
 		err = json.Unmarshal(r.getSlot(r.getWord(0).Load())[slotLengthFieldSize:][:length], &loaded)
@@ -60,14 +92,14 @@ func (r region) loadRecord() (loaded record, err error) {
 	return loaded, err
 }
 
-// storeRecord panics if value does not fit, which maxAdmittedLength rules out.
+// storeRecord panics if value does not fit, which getMaxAdmittedLength rules out.
 func (r region) storeRecord(value record) {
 	number := r.getWord(0).Load() + 1
 	slot := r.getSlot(number)
-	content := bytes.NewBuffer(slot[slotLengthFieldSize:slotLengthFieldSize:slotSize]) // A copy would be garbage, whose collection stalls guests.
-	if err := json.NewEncoder(content).Encode(value); err != nil || content.Len() > slotSize-slotLengthFieldSize {
-		panic(fmt.Sprintf("holder: cannot store a record of %d bytes: %v", content.Len(), err))
+	content := value.appendJSON(slot[:slotLengthFieldSize:len(slot)]) // A copy would be garbage, whose collection stalls guests.
+	if len(content) > len(slot) {
+		panic(fmt.Sprintf("holder: cannot store a record of %d bytes in a slot of %d", len(content), len(slot)))
 	}
-	binary.LittleEndian.PutUint32(slot, uint32(content.Len()))
+	binary.LittleEndian.PutUint32(slot, uint32(len(content)-slotLengthFieldSize))
 	r.getWord(0).Store(number)
 }

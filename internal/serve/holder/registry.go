@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -65,23 +66,25 @@ type Registry struct {
 	clients []*client
 	// sessionCounts counts the open sessions by volume ID, including those of readers that are not in clients.
 	sessionCounts map[uint64]int
-	vms           vmList
+	// lastQueuedTools has, by volume ID, the latest client for which attachPlainTool has yet to return.
+	lastQueuedTools map[uint64]*client
+	vms             vmList
 	// changed is notified when an imported grant leaves that state.
 	changed task.Condition
 }
 
 // Open returns the clients that earlier daemons of this boot have recorded. It blocks.
 func Open(options Options) (*Registry, error) {
-	mapped, err := options.Volatile.Map(regionName, regionSize)
+	mapped, err := mapRegion(options.Volatile)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := region(mapped).loadRecord()
+	stored, err := mapped.loadRecord()
 	if err != nil {
-		return nil, fmt.Errorf("the run directory's file %s is damaged: %w", regionName, err)
+		return nil, fmt.Errorf("the run directory's file %s is damaged: %w", mapped.getName(), err)
 	}
 	r := &Registry{options: options, region: mapped, clients: stored.Clients, vms: newVMList(stored.SupersededVMs)}
-	r.sessionCounts = map[uint64]int{}
+	r.sessionCounts, r.lastQueuedTools = map[uint64]int{}, map[uint64]*client{}
 	r.clients = slices.DeleteFunc(r.clients, func(c *client) bool { return c.Kind == PlainTool })
 	for _, c := range r.clients {
 		c.Grants = slices.DeleteFunc(c.Grants, func(g *grant) bool { return g.State == opening })
@@ -95,12 +98,12 @@ func Open(options Options) (*Registry, error) {
 
 // HasRecordedOwners is CountOwners for a daemon that has no Registry yet. It includes the clients that have exited.
 func HasRecordedOwners(volatile store.VolatileStore) bool {
-	mapped, err := volatile.Map(regionName, regionSize)
+	mapped, err := mapRegion(volatile)
 	if err != nil {
 		return false
 	}
 	defer func() { _ = volatile.Unmap(mapped) }() // It fails only for a slice that Map did not return.
-	stored, _ := region(mapped).loadRecord()      // Open reports the error.
+	stored, _ := mapped.loadRecord()              // Open reports the error.
 	return (&Registry{clients: stored.Clients}).CountOwners() > 0
 }
 
@@ -137,7 +140,7 @@ func (r *Registry) admitClient(identity Identity) (*client, error) {
 	return c, nil
 }
 
-func (r *Registry) hasRoom() bool { return r.region.getLength() < maxAdmittedLength }
+func (r *Registry) hasRoom() bool { return r.region.getLength() < r.region.getMaxAdmittedLength() }
 
 func (r *Registry) drawID() (id block.Token) {
 	if _, err := io.ReadFull(r.options.Random, id[:]); err != nil {
@@ -179,7 +182,9 @@ func (r *Registry) loseGrant(c *client, g *grant, reason error) {
 func (r *Registry) removeGrant(c *client, removed *grant) {
 	c.Grants = slices.DeleteFunc(c.Grants, func(g *grant) bool { return g == removed })
 	r.clients = slices.DeleteFunc(r.clients, func(other *client) bool { return other == c && !c.hasProcess() })
-	r.storeRecord()
+	if c.Kind != PlainTool {
+		r.storeRecord()
+	}
 }
 
 // FenceClients ends every attachment of this node, for clients that may not follow a role change.
@@ -260,13 +265,10 @@ func (r *Registry) buildReport() (report token.Report) {
 // callPrimary repeats op until a primary answers. A refusal is an error.
 func (r *Registry) callPrimary(t *task.Task, c *client, op token.Op, grants []token.Grant) ([]token.Grant, error) {
 	scheduler := r.options.Scheduler
-	for deadline := scheduler.Now() + r.options.IOHoldTimeout; ; t.Sleep(retryInterval) {
+	for deadline := cmp.Or(c.callDeadline, scheduler.Now()+r.options.IOHoldTimeout); ; t.Sleep(retryInterval) {
 		sentAt, report := scheduler.Now(), r.buildReport()
-		switch {
-		case c.isRemoved:
+		if c.isRemoved {
 			return nil, errExited
-		case sentAt > deadline && op != token.Claim:
-			return nil, fmt.Errorf("no primary has answered for %v: %w", r.options.IOHoldTimeout, block.ErrUnavailable)
 		}
 		reply, err := r.options.Primary.Call(t, token.Call{Op: op, Grants: grants, Report: report})
 		// A VM starts to run with this reply, which a takeover may have followed if it is old.
@@ -281,6 +283,9 @@ func (r *Registry) callPrimary(t *task.Task, c *client, op token.Op, grants []to
 			return nil, fmt.Errorf("the reply to %s has %d grants, expected %d", op, len(reply.Grants), len(grants))
 		case !isOutdated || faultpoint.IsActive("run-with-outdated-grant"):
 			return reply.Grants, nil
+		}
+		if scheduler.Now()+retryInterval > deadline && op != token.Claim {
+			return nil, fmt.Errorf("no primary has answered for %v: %w", r.options.IOHoldTimeout, block.ErrUnavailable)
 		}
 	}
 }

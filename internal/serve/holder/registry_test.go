@@ -26,12 +26,17 @@ type fixture struct {
 	// callErr fails each call. ops lists the others.
 	callErr error
 	ops     []token.Op
+	// onCall, unless it is nil, precedes each call.
+	onCall func(*task.Task, token.Call)
 }
 
 func (f *fixture) IsRunning(Process) bool { return true }
 func (f *fixture) IsPrimary() bool        { return true }
 
-func (f *fixture) Call(_ *task.Task, call token.Call) (token.Reply, error) {
+func (f *fixture) Call(t *task.Task, call token.Call) (token.Reply, error) {
+	if f.onCall != nil {
+		f.onCall(t, call)
+	}
 	if f.callErr == nil {
 		f.ops = append(f.ops, call.Op)
 	}
@@ -192,7 +197,7 @@ func TestFullRecordRefusesNewClientsAndKeepsTheOthers(t *testing.T) {
 func FuzzSavedState(f *testing.F) {
 	f.Add([]byte(`{"version":1,"volumes":[{"id":1,"save_id":"0123456789abcdef0123456789abcdef","size":512}]}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		held := &grant{Grant: token.Grant{VolumeID: 1, Token: block.Token{1}}}
+		held := &grant{grantFields: grantFields{Grant: token.Grant{VolumeID: 1, Token: block.Token{1}}}}
 		if proofs, err := parseSavedState(data, []*grant{held}); err == nil {
 			require.Len(t, proofs, 1)
 			require.Equal(t, []any{held.VolumeID, held.Token}, []any{proofs[0].VolumeID, proofs[0].Token})
@@ -206,7 +211,7 @@ func TestDamagedRecordIsAnError(t *testing.T) {
 		slot := f.region.getSlot(0)
 		slot[0] = byte(copy(slot[slotLengthFieldSize:], content))
 		_, err := Open(f.options)
-		require.ErrorContains(t, err, "the run directory's file clients is damaged", content)
+		require.ErrorContains(t, err, "the run directory's file clients-2 is damaged", content)
 	}
 }
 

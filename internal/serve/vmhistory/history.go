@@ -47,6 +47,15 @@ type disk struct {
 	connectionCount int
 }
 
+// getStoredFields returns the zero value for a nil d.
+func (d *disk) getStoredFields() (stored disk) {
+	if d != nil {
+		stored = *d
+		stored.connectionCount = 0
+	}
+	return stored
+}
+
 type vm struct {
 	attachment.Process
 	Name         string `json:"name,omitzero"`
@@ -74,8 +83,13 @@ type History struct {
 	path   string
 	logger *slog.Logger
 
-	mutex sync.Mutex
-	term  uint64
+	// storeMutex is held during a write of the file, and guards storedChangeCount. It is locked before mutex.
+	storeMutex        sync.Mutex
+	storedChangeCount uint64
+
+	mutex       sync.Mutex
+	changeCount uint64
+	term        uint64
 	// vms has at most one exited process of each name, and none beside a later process of that name.
 	vms []*vm
 }
@@ -108,16 +122,35 @@ func (h *History) Store() { h.update(func() {}) }
 
 // update stores the result of change. It needs no sync, since no process outlives the boot.
 func (h *History) update(change func()) {
+	h.updateIfChanged(func() bool { change(); return true })
+}
+
+// updateIfChanged returns once the file has the result of change, and all earlier ones. Concurrent calls share a write.
+func (h *History) updateIfChanged(change func() (hasChanged bool)) {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	change()
+	if change() {
+		h.changeCount++
+	}
+	requiredCount := h.changeCount
+	h.mutex.Unlock()
+
+	h.storeMutex.Lock()
+	defer h.storeMutex.Unlock()
+	if h.storedChangeCount >= requiredCount {
+		return
+	}
+	h.mutex.Lock()
 	content, err := json.Marshal(h.vms)
+	encodedCount := h.changeCount
+	h.mutex.Unlock()
 	if err == nil {
 		err = replaceFile(h.path, content)
 	}
 	if err != nil {
 		h.logger.Warn("cannot store the list of VM processes", "error", err)
+		return
 	}
+	h.storedChangeCount = encodedCount
 }
 
 // replaceFile makes the file readable for all, because a command may run as root and the daemon as another user.
@@ -178,21 +211,23 @@ func (h *History) Connect(client attachment.Client, volume string, access Access
 	if client.PID == 0 || !client.IsHypervisor && (access != VhostUser || client.Reconnects) {
 		return nil
 	}
-	h.update(func() {
+	h.updateIfChanged(func() bool {
 		v := h.findVM(client.Process)
 		if v == nil {
 			v = h.addVM(client, volume)
 		}
 		d := v.Disks[volume]
+		previous, previousTerm := d.getStoredFields(), v.Term
 		if d == nil || d.IsClosed {
 			// The disk of a VM that arrives paused starts only when that continues.
-			d = &disk{OpenTime: time.Now().UnixNano(), HasStarted: d != nil && d.HasStarted || client.IsIncoming}
+			d = &disk{OpenTime: time.Now().UnixNano(), HasStarted: previous.HasStarted || client.IsIncoming}
 		}
 		if access != VhostUser {
 			d.HasStarted, d.IsRunning = true, true
 		}
 		d.connectionCount++
 		v.Term, v.Disks[volume], d.Access, c = cmp.Or(v.Term, h.term), d, access, &Connection{h, d}
+		return d.getStoredFields() != previous || v.Term != previousTerm
 	})
 	return c
 }
@@ -202,12 +237,13 @@ func (c *Connection) SetRunning(isRunning bool) {
 	if c == nil {
 		return
 	}
-	c.history.mutex.Lock()
-	isUnchanged := c.disk.IsRunning == isRunning
-	c.history.mutex.Unlock()
-	if !isUnchanged {
-		c.history.update(func() { c.disk.IsRunning, c.disk.HasStarted = isRunning, true })
-	}
+	c.history.updateIfChanged(func() bool {
+		if c.disk.IsRunning == isRunning {
+			return false
+		}
+		c.disk.IsRunning, c.disk.HasStarted = isRunning, true
+		return true
+	})
 }
 
 // Close takes whether the client has ended the connection by itself, and so does not reconnect.
@@ -215,12 +251,13 @@ func (c *Connection) Close(hasDetached bool) {
 	if c == nil {
 		return
 	}
-	c.history.update(func() {
-		d := c.disk
+	c.history.updateIfChanged(func() bool {
+		d, previous := c.disk, c.disk.getStoredFields()
 		d.connectionCount--
 		d.IsClosed = hasDetached && d.connectionCount == 0
 		// A vhost-user socket also closes at a crash.
 		d.IsRunning = d.IsRunning && (!d.IsClosed || d.Access == VhostUser)
+		return d.getStoredFields() != previous
 	})
 }
 

@@ -38,8 +38,9 @@ func (h *History) ListVMs() (vms []VM) {
 	defer h.mutex.Unlock()
 	for _, v := range h.vms {
 		listed := VM{Process: v.Process, Name: v.Name, IsHypervisor: v.IsHypervisor, IsRunning: v.IsRunning(), IsOfThisTerm: v.Term == h.term}
-		if listed.IsRunning && time.Now().After(v.RestartDeadline) {
+		if listed.IsRunning && !v.RestartDeadline.IsZero() && time.Now().After(v.RestartDeadline) {
 			v.RestartDeadline = time.Time{}
+			h.changeCount++ // The next update stores it.
 		}
 		listed.MustRestart = !v.RestartDeadline.IsZero()
 		for _, volume := range slices.Sorted(maps.Keys(v.Disks)) {
