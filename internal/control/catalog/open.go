@@ -33,11 +33,12 @@ func (c *volumeSet) openListedVolumes(t *task.Task, mayHaveGrown bool) error {
 	if err != nil {
 		return errors.Join(err, closeVolumes(t, opened))
 	}
+	previous := c.file.Catalog
 	for _, volume := range opened {
-		next := c.recordVolume(c.file, volume)
-		c.file, c.isStoreDue = next, c.isStoreDue || !next.Equal(c.file.Catalog)
+		c.file = c.recordVolume(c.file, volume)
 		c.publishVolume(volume)
 	}
+	c.isStoreDue = c.isStoreDue || !c.file.Equal(previous)
 	if c.IsTrusted() {
 		c.finishRemovals(t, c.file.Catalog)
 	}

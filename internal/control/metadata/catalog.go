@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sort"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/control/admin"
@@ -186,7 +187,7 @@ func (c Catalog) Find(name string) (CatalogEntry, bool) {
 }
 
 func (c Catalog) searchEntry(id uint64) (index int, found bool) {
-	return slices.BinarySearchFunc(c.Volumes, id, func(entry CatalogEntry, id uint64) int { return cmp.Compare(entry.ID, id) })
+	return sort.Find(len(c.Volumes), func(index int) int { return cmp.Compare(id, c.Volumes[index].ID) }) // It copies no entry.
 }
 
 func (c Catalog) searchTombstone(id uint64) (index int, found bool) {
@@ -220,7 +221,12 @@ func (c Catalog) withoutID(id uint64) Catalog {
 }
 
 // With returns the catalog with entry in place of any entry or tombstone of its ID.
+// It copies nothing if the catalog has entry, since a start and a merge call it for each volume.
 func (c Catalog) With(entry CatalogEntry) Catalog {
+	_, isDeleted := c.searchTombstone(entry.ID)
+	if index, found := c.searchEntry(entry.ID); found && !isDeleted && c.Volumes[index] == entry {
+		return c
+	}
 	c = c.withoutID(entry.ID)
 	index, _ := c.searchEntry(entry.ID)
 	c.Volumes = slices.Insert(slices.Clip(c.Volumes), index, entry)

@@ -21,8 +21,11 @@ func truncateName(name string) string { return name[:min(len(name), maxSerialLen
 
 // ListAmbiguous returns the other volumes that would have the same serial number as entry, if that were the start of the name.
 func (c Catalog) ListAmbiguous(entry CatalogEntry) (others []CatalogEntry) {
+	if entry.HasDigestSerial || len(entry.Name) < maxSerialLength { // Names are unique.
+		return nil
+	}
 	for _, other := range c.Volumes {
-		if other.ID != entry.ID && !other.HasDigestSerial && !entry.HasDigestSerial && truncateName(other.Name) == truncateName(entry.Name) {
+		if other.ID != entry.ID && !other.HasDigestSerial && truncateName(other.Name) == truncateName(entry.Name) {
 			others = append(others, other)
 		}
 	}

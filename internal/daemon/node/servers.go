@@ -136,8 +136,9 @@ func (f *frontend) serveAnnounced() {
 
 func (f *frontend) serveAnnouncedLocked() {
 	if announced := f.announcement.Load(); announced != nil && f.exports.PromotionTerm == 0 && !f.vms.doVMsFollowRole() {
+		isListed := collectVolumeIDs(*announced)
 		for _, server := range f.servers {
-			if !server.isListed(*announced) {
+			if !isListed[server.id] {
 				f.tokens.call(func(*task.Task) { f.tokens.registry.RemoveURIs(server.id) })
 			}
 		}
@@ -147,7 +148,8 @@ func (f *frontend) serveAnnouncedLocked() {
 
 // updateServers closes the servers of other volumes, and returns the new ones, which have no sockets yet.
 func (f *frontend) updateServers(descriptions []export.Description) (added []*volumeServer) {
-	f.closeServers(func(server *volumeServer) bool { return !server.isListed(descriptions) })
+	isListed := collectVolumeIDs(descriptions)
+	f.closeServers(func(server *volumeServer) bool { return !isListed[server.id] })
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, description := range descriptions {
@@ -161,8 +163,12 @@ func (f *frontend) updateServers(descriptions []export.Description) (added []*vo
 	return added
 }
 
-func (s *volumeServer) isListed(descriptions []export.Description) bool {
-	return slices.ContainsFunc(descriptions, func(described export.Description) bool { return described.ID == s.id })
+func collectVolumeIDs(descriptions []export.Description) map[uint64]bool {
+	ids := make(map[uint64]bool, len(descriptions))
+	for _, description := range descriptions {
+		ids[description.ID] = true
+	}
+	return ids
 }
 
 // closeServers needs applyMutex.

@@ -72,14 +72,21 @@ func (r *Replica) forgetSums(blocks rangeset.Range, isLost bool) {
 }
 
 // load runs body, and adds the replica to its store. No checkpoint runs in between, so body must not wait for the image.
+// Replicas load in parallel, or a start would take the sum of their disk latencies.
 func (r *Replica) load(t *task.Task, body func(t *task.Task) error) error {
-	err := r.store.runLocked(t, func(t *task.Task) error {
+	s := r.store
+	err := t.Call(s.log.Scheduler, func(t *task.Task) error {
+		s.lock.Lock(t)
+		s.loadCount++
+		s.lock.Unlock()
 		err := t.Call(r.Scheduler, body)
+		s.loadCount--
+		s.loadEnded.Notify()
 		if err == nil {
-			slot := r.store.claimPeerSlot(r.volumeID)
+			slot := s.claimPeerSlot(r.volumeID)
 			r.NotePeerPosition(Position(slot.position.Load()))
 			r.peerSlot.Store(slot)
-			r.store.replicas = append(r.store.replicas, r)
+			s.replicas = append(s.replicas, r)
 		}
 		return err
 	})

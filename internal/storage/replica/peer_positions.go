@@ -47,25 +47,31 @@ func (s *Store) getPeerSlots() []peerSlot {
 
 // claimPeerSlot returns the volume's slot, or else an empty one, or else one that no open replica has.
 func (s *Store) claimPeerSlot(volumeID uint64) *peerSlot {
+	slots := s.getPeerSlots()
+	for index := range slots {
+		switch slots[index].volumeID.Load() {
+		case volumeID:
+			return &slots[index]
+		case 0: // Slots are filled in order.
+			return slots[index].assignVolume(volumeID)
+		}
+	}
 	isOpen := map[uint64]bool{}
 	for _, r := range s.replicas {
 		isOpen[r.volumeID] = true
 	}
-	slots, selected := s.getPeerSlots(), &peerSlot{}
 	for index := range slots {
-		switch id := slots[index].volumeID.Load(); {
-		case id == volumeID:
-			return &slots[index]
-		case id == 0 || !isOpen[id] && selected.volumeID.Load() == 0:
-			selected = &slots[index]
-		}
-		if slots[index].volumeID.Load() == 0 {
-			break // Slots are filled in order.
+		if !isOpen[slots[index].volumeID.Load()] {
+			return slots[index].assignVolume(volumeID)
 		}
 	}
-	selected.position.Store(0)
-	selected.volumeID.Store(volumeID)
-	return selected
+	return new(peerSlot).assignVolume(volumeID)
+}
+
+func (p *peerSlot) assignVolume(volumeID uint64) *peerSlot {
+	p.position.Store(0)
+	p.volumeID.Store(volumeID)
+	return p
 }
 
 // CollectPeerPositions returns, by volume ID, the latest argument of NotePeerPosition in any process of this boot.

@@ -93,6 +93,9 @@ type Store struct {
 	lockWaiterCount int
 	// isRelieving means that relievePressure runs.
 	isRelieving bool
+	// loadCount counts the running calls of Replica.load, which share lock.
+	loadCount int
+	loadEnded task.Condition
 }
 
 type storePhase uint8
@@ -209,6 +212,7 @@ func (s *Store) runLocked(t *task.Task, body func(t *task.Task) error) error {
 		s.lock.Lock(t)
 		s.lockWaiterCount--
 		defer s.lock.Unlock()
+		t.WaitUntil(&s.loadEnded, func() bool { return s.loadCount == 0 })
 		return body(t)
 	})
 }
