@@ -100,6 +100,8 @@ type node struct {
 	commandCount      int
 	offer             export.Set
 	attachments       map[string]*attachment
+	// onApplyExports, unless it is nil, precedes each ApplyExports, and may block.
+	onApplyExports func(export.Set)
 }
 
 // attachment is a VM's use of a volume during one promotion term.
@@ -385,6 +387,9 @@ func (s *simulation) runVerify() (result admin.ScanResult) {
 
 // ApplyExports implements pair.Frontend.
 func (n *node) ApplyExports(offer export.Set) {
+	if n.onApplyExports != nil {
+		n.onApplyExports(offer)
+	}
 	if offer.PromotionTerm != n.offer.PromotionTerm {
 		for name := range n.attachments {
 			_ = n.RemoveExport(name)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/control/export"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
 	"twindisk/internal/control/pair"
@@ -60,6 +61,25 @@ func TestSlowRestartOfPrimaryCausesNoFailover(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSlowCloseOfManyExportsCausesNoFailover(t *testing.T) {
+	const volumeCount, closeDelay, slowPath = 64, 3 * takeoverLimit / 64, "/slow-close"
+	runScenario(t, func(c *scenario) {
+		n := c.nodes[c.primary]
+		c.Hosts[c.primary].Disk.StatDelays = map[string]time.Duration{slowPath: (volumeCount + 1) * closeDelay}
+		n.onApplyExports = func(offer export.Set) {
+			if !offer.IsStopping {
+				return
+			}
+			for id := range uint64(volumeCount) {
+				n.pair.AcquireVolumeLoop(id)
+				n.pair.After(time.Duration(id)*closeDelay, func() { n.pair.ReleaseVolumeLoop(id) })
+			}
+			_, _ = n.process.FileSystem().Stat(slowPath)
+		}
+		c.requireRestartKeepsPrimary(c.stopCleanly)
+	})
 }
 
 func TestSlowRestartOfPrimaryKeepsTheSecondaryListed(t *testing.T) {

@@ -9,7 +9,8 @@ type Progress struct{ hasAdvanced atomic.Bool }
 // HasAdvanced reports whether a tracked task has finished a step since the previous call.
 func (p *Progress) HasAdvanced() bool { return p.hasAdvanced.Swap(false) }
 
-func (p *Progress) recordStep() {
+// RecordStep also serves for work that is no task. A nil p records nothing.
+func (p *Progress) RecordStep() {
 	if p != nil {
 		p.hasAdvanced.Store(true)
 	}

@@ -106,7 +106,7 @@ func (s *Scheduler) Abandon() {
 // happen exactly once, and may happen inside start.
 func (t *Task) Await(start func(resume func())) {
 	t.suspend(start)
-	t.progress.recordStep()
+	t.progress.RecordStep()
 }
 
 // AwaitError is Await for an operation that passes its result to done, and returns that result.

@@ -48,8 +48,12 @@ func (l *loops) AcquireVolumeLoop(id uint64) *task.Scheduler {
 	return l.volumeLoops[id].scheduler
 }
 
-// ReleaseVolumeLoop ends one AcquireVolumeLoop.
-func (l *loops) ReleaseVolumeLoop(id uint64) {
+// ReleaseVolumeLoop ends one AcquireVolumeLoop. It is a step of a stop, which waits for the front ends to close each volume.
+func (p *Pair) ReleaseVolumeLoop(id uint64) {
+	if p.stopping {
+		p.connector.RecordProgress()
+	}
+	l := &p.loops
 	loop := l.volumeLoops[id]
 	loop.userCount--
 	if loop.userCount == 0 {

@@ -43,6 +43,9 @@ func (c *Connector) AnnounceProgress(t *task.Task) (stop func()) {
 	}
 }
 
+// RecordProgress counts a step of work for which the task of AnnounceProgress waits.
+func (c *Connector) RecordProgress() { c.announcer.progress.RecordStep() }
+
 // AnnounceWait counts the time until stop as progress. It is for bounded waits, such as calls to the witness, whose timeouts may exceed the peer's takeover timeout.
 func (c *Connector) AnnounceWait() (stop func()) {
 	c.announcer.isWaiting = true
