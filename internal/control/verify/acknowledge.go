@@ -16,6 +16,7 @@ var acknowledgementNotification = peer.Notification[time.Time]{Name: "verify.ack
 
 // AcknowledgeRepairs ends the warnings about the repaired and the accepted ranges that are stored now.
 func (r *Reporter) AcknowledgeRepairs(t *task.Task) error {
+	r.refreshSummary(t)
 	times := slices.Concat(r.summary.repairTimes, r.summary.acceptanceTimes)
 	if len(times) == 0 {
 		return nil

@@ -77,7 +77,7 @@ type Reporter struct {
 	acknowledgedUntil   time.Time
 	acknowledgementLock task.Mutex
 
-	summary logSummary
+	summarizer
 	// unrepairedCounts counts the unrepaired reports that were added, by volume name.
 	unrepairedCounts map[string]int
 	addedCount       int64
@@ -107,7 +107,7 @@ func (r *Reporter) Open(t *task.Task) error {
 	if err != nil {
 		return err
 	}
-	r.summary = summarizeReports(reports)
+	r.summary, r.summarizedChangeCount = summarizeReports(reports), r.log.CountChanges()
 	for _, report := range reports {
 		r.observeTime(report.Time)
 	}
@@ -230,9 +230,10 @@ func (r *Reporter) resolveRange(volume string, blocks rangeset.Range, before tim
 	resolutionNotification.Send(r.options.GetConnection(), change)
 }
 
-// AwaitStored returns once the reports that were added so far are stored, or have failed to be.
+// AwaitStored returns once the reports that were added so far are stored, or have failed to be, and are in the status.
 func (r *Reporter) AwaitStored(t *task.Task) {
 	t.WaitUntil(&r.stored, func() bool { return !r.isStoring })
+	r.refreshSummary(t)
 }
 
 // assignTime returns now, or else the first time after every known report. The later
@@ -281,28 +282,25 @@ func (r *Reporter) startStoring() {
 }
 
 func (r *Reporter) storeBatch(t *task.Task) {
-	reports, provisional, resolutions, summary := r.reports, r.provisional, r.resolutions, r.summary
+	reports, provisional, resolutions := r.reports, r.provisional, r.resolutions
 	r.reports, r.provisional, r.resolutions = nil, nil, nil
 	expiredUntil := r.expiredUntil
 	r.batchCount++
 	var added []divergence.Report
 	err := t.Offload(func() (err error) {
-		changeCount := r.log.CountChanges()
 		added, err = r.addToLog(reports, provisional, expiredUntil)
 		for _, change := range resolutions {
 			if resolveErr := r.log.Resolve(change.Volume, change.Offset, change.Length, change.Before); err == nil {
 				err = resolveErr
 			}
 		}
-		if r.log.CountChanges() != changeCount {
-			summary = summarizeReports(r.log.List())
-		}
 		return err
 	})
+	r.scheduleSummary(t)
 	if err != nil && r.storeErr == nil {
 		r.options.Logger.Error("cannot store divergence reports", "error", err)
 	}
-	r.storeErr, r.summary, r.storedBatchCount = err, summary, r.batchCount
+	r.storeErr, r.storedBatchCount = err, r.batchCount
 	r.stored.Notify()
 	r.addedCount += int64(len(added))
 	for _, report := range added {

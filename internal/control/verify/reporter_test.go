@@ -97,3 +97,27 @@ func TestStatusShowsWhatTheQuarantineCouldNotKeep(t *testing.T) {
 	require.EqualValues(t, 8192, f.primary.scheduler.GetStatus().Quarantine.RefusedBytes)
 	require.Contains(t, f.primary.ListWarnings()[0], "the quarantine could not keep 8192 bytes")
 }
+
+func TestBatchesOfALargeLogShareOneSummary(t *testing.T) {
+	const batchCount = 20
+	f := newFixture(t)
+	n := f.primary
+	var reports []divergence.Report
+	for index := range int64(maxSmallReportCount + batchCount) {
+		reports = append(reports, makeReport("vm0", makeRange(2*index, 1), divergence.ChecksumMismatch, true, f.getWallTime()))
+	}
+	summarizedCounts := map[uint64]bool{}
+	n.RunTask(t, func(running *task.Task) {
+		n.StoreProvisional(running, reports[batchCount:])
+		for index := range batchCount {
+			n.StoreProvisional(running, reports[index:index+1])
+			summarizedCounts[n.summarizedChangeCount] = true
+		}
+	})
+	require.Len(t, summarizedCounts, 1)
+	f.RunFor(2 * summaryDelay)
+	require.Equal(t, len(reports), n.CountUnacknowledged())
+
+	n.addReport(int64(2*len(reports)), true, f.getWallTime())
+	require.Equal(t, len(reports)+1, n.CountUnacknowledged(), "AwaitStored must not wait for summaryDelay")
+}

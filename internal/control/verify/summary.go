@@ -5,11 +5,17 @@ import (
 	"time"
 
 	"twindisk/internal/base/rangeset"
+	"twindisk/internal/base/task"
 	"twindisk/internal/mirror/divergence"
 )
 
-// maxListedUnverifiable bounds the unverifiable ranges in a status.
-const maxListedUnverifiable = 8
+const (
+	// maxListedUnverifiable bounds the unverifiable ranges in a status.
+	maxListedUnverifiable = 8
+	// A log of more than maxSmallReportCount reports is summarized summaryDelay after a change, instead of in each batch.
+	maxSmallReportCount = 1024
+	summaryDelay        = time.Second
+)
 
 // recheckRange is a range of adjacent or overlapping unrepaired reports.
 type recheckRange struct {
@@ -25,6 +31,40 @@ type logSummary struct {
 	unverifiableBytes int64
 	// repairTimes and acceptanceTimes hold the sorted times of the settled reports.
 	repairTimes, acceptanceTimes []time.Time
+}
+
+// summarizer keeps the summary of a Reporter's log.
+type summarizer struct {
+	summary logSummary
+	// summarizedChangeCount is the log's CountChanges as of summary.
+	summarizedChangeCount uint64
+	summaryLock           task.Mutex
+	isSummaryScheduled    bool
+}
+
+// scheduleSummary follows each batch. Repairs wait for their batch, and a summary lists and sorts all reports.
+func (r *Reporter) scheduleSummary(t *task.Task) {
+	if total, _ := r.log.Count(); total <= maxSmallReportCount {
+		r.refreshSummary(t)
+	} else if !r.isSummaryScheduled {
+		r.isSummaryScheduled = true
+		r.options.Tasks.Go(func(t *task.Task) {
+			t.Sleep(summaryDelay)
+			r.isSummaryScheduled = false
+			r.refreshSummary(t)
+		})
+	}
+}
+
+// refreshSummary returns once the summary has all earlier changes of the log.
+func (r *Reporter) refreshSummary(t *task.Task) {
+	r.summaryLock.Lock(t)
+	defer r.summaryLock.Unlock()
+	if changeCount := r.log.CountChanges(); changeCount != r.summarizedChangeCount {
+		var summary logSummary
+		_ = t.Offload(func() error { summary = summarizeReports(r.log.List()); return nil })
+		r.summary, r.summarizedChangeCount = summary, changeCount
+	}
 }
 
 // summarizeReports requires reports that are sorted by volume and offset.
