@@ -76,7 +76,7 @@ func (r *Replica) forgetSums(blocks rangeset.Range, isLost bool) {
 func (r *Replica) load(t *task.Task, body func(t *task.Task) error) error {
 	s := r.store
 	err := t.Call(s.log.Scheduler, func(t *task.Task) error {
-		s.lock.Lock(t)
+		s.acquireLock(t)
 		s.loadCount++
 		s.lock.Unlock()
 		err := t.Call(r.Scheduler, body)

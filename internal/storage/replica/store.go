@@ -206,11 +206,15 @@ func (s *Store) Start(t *task.Task) error {
 	return err
 }
 
+func (s *Store) acquireLock(t *task.Task) {
+	s.lockWaiterCount++
+	s.lock.Lock(t)
+	s.lockWaiterCount--
+}
+
 func (s *Store) runLocked(t *task.Task, body func(t *task.Task) error) error {
 	return t.Call(s.log.Scheduler, func(t *task.Task) error {
-		s.lockWaiterCount++
-		s.lock.Lock(t)
-		s.lockWaiterCount--
+		s.acquireLock(t)
 		defer s.lock.Unlock()
 		t.WaitUntil(&s.loadEnded, func() bool { return s.loadCount == 0 })
 		return body(t)
