@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"twindisk/internal/base/block"
-	"twindisk/internal/control/export"
 	"twindisk/internal/base/task"
 	"twindisk/internal/control/admin"
+	"twindisk/internal/control/export"
 	"twindisk/internal/control/pair"
 	"twindisk/internal/mirror/divergence"
 	"twindisk/internal/platform/store"

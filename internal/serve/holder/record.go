@@ -17,7 +17,7 @@ import (
 // that much JSON. A store fills the other slot and then changes the number, so a crash leaves a whole record.
 const (
 	leaseOffset, firstSlotOffset, slotLengthFieldSize = 8, 16, 4
-	regionName, regionSize                            = "clients-2", firstSlotOffset + 2*(4<<20)
+	regionName, regionSize                            = "clients-2", firstSlotOffset + 2*(3<<20)
 	// Release 0.5.0 has smaller slots.
 	oldRegionName, oldRegionSize = "clients", firstSlotOffset + 2*(1<<20)
 )
