@@ -47,6 +47,10 @@ func newSwitchoverCommand() *cobra.Command {
 		stayedErr := reportStayedVMs(cmd, migrations)
 		return cmp.Or(changeRole(cmd, node, func(ctx context.Context) error {
 			err := node.Switchover(ctx, mode)
+			if err == nil && isEvacuation && mode == admin.RestartVMs {
+				// The new primary may still list the stopped VMs as running on its peer.
+				_, _ = node.readCurrentVMs(ctx) // changeRole reports a failure to read the status.
+			}
 			if err == nil && (mode == admin.RestartVMs || mode != admin.RoleOnly && !status.HasPerVMHooks) {
 				waitForVMs(cmd, node)
 			}

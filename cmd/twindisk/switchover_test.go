@@ -68,3 +68,24 @@ func TestSwitchoverThatSkipsTheMigrationsDoesNotReachTheNode(t *testing.T) {
 	require.Contains(t, output, "needs an in-sync pair")
 	require.Empty(t, service.ListCalls())
 }
+
+// Until a check, the new primary still lists the VM as running on the node that has shut it down.
+func TestSwitchoverWaitsForAVMThatAStaleStatusCallsRunning(t *testing.T) {
+	var hasSwitched, hasChecked atomic.Bool
+	var remainingStatusCount atomic.Int32
+	remainingStatusCount.Store(5)
+	service := &rpctest.Service{
+		Status: newPrimaryStatus(admin.VMStatus{Name: "web", State: admin.VMRunning, Node: new(block.NodeB)}),
+		Intercept: func(_ context.Context, call string, _ func(admin.Progress)) error {
+			hasSwitched.CompareAndSwap(false, call == "Switchover restart-vms")
+			hasChecked.CompareAndSwap(false, hasSwitched.Load() && call == "RunVMCommand {check-all  <nil>}")
+			return nil
+		},
+		EditStatus: func(status *admin.Status) {
+			status.IsStartingVMs = hasChecked.Load() && remainingStatusCount.Add(-1) > 0
+		},
+	}
+	exitCode, output := runSwitchover(t, service, "--restart-vms")
+	require.Zero(t, exitCode, output)
+	require.LessOrEqual(t, remainingStatusCount.Load(), int32(0), "the command has ended while the VM was starting")
+}
