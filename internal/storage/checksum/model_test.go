@@ -150,6 +150,9 @@ func (m *model) checkListing() {
 	if m.isExact && slices.Contains(m.expected[first:end], Unknown) {
 		require.True(m.t, m.table.HasUnknown(int64(first), int64(end-first)))
 	}
+	if m.table.IsUnwritten(int64(first), int64(end-first)) {
+		require.Equal(m.t, slices.Repeat([]Sum{Zero}, end-first), m.expected[first:end])
+	}
 	limit := 1 + m.host.random.IntN(20)
 	m.table.ListPossibleData(int64(first), int64(end-first), limit, func(extents []block.Extent, listEnd int64) {
 		require.True(m.t, first < int(listEnd) && int(listEnd) <= end && len(extents) <= limit)

@@ -194,6 +194,21 @@ func (t *Table) HasUnknown(first, count int64) bool {
 	return false
 }
 
+// IsUnwritten reports, without I/O, that count blocks from first are Zero, and have neither a run nor a stored page.
+func (t *Table) IsUnwritten(first, count int64) bool {
+	checkRange(first, count)
+	t.applyOverlappingBatch(first, count)
+	for part := range splitRange(first, count) {
+		target := t.getSegment(part.index)
+		for gap, isRun := range target.iterateParts(part.first, part.end) {
+			if state := target.getPageState(int(gap.first / sumsPerPage)); isRun || state.isStored() || state.getUniformSum() != Zero {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // CollectStoredSegments returns the indexes of the segments that have been written back.
 func (t *Table) CollectStoredSegments() *rangeset.Set {
 	var indexes rangeset.Set

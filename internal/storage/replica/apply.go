@@ -105,7 +105,9 @@ func (r *Replica) storeResult(record Record, flags entryFlags) {
 		r.state.Dirty.Add(record.Blocks)
 		return
 	}
-	r.storeSums(record)
+	if flags&(flagDirty|flagBad) != 0 || !r.zeroesUnwrittenBlocks(record) { // The room for the table's runs also bounds both sets.
+		r.storeSums(record)
+	}
 	if len(record.Sums) > 0 {
 		r.sampleWrite(record)
 	}
@@ -117,6 +119,12 @@ func (r *Replica) storeResult(record Record, flags entryFlags) {
 	if flags&flagDirty != 0 && !faultpoint.IsActive("sole-write-not-dirty") {
 		r.state.Dirty.Add(record.Blocks)
 	}
+}
+
+// zeroesUnwrittenBlocks reports that record changes no sum, and so needs no space in the table.
+func (r *Replica) zeroesUnwrittenBlocks(record Record) bool {
+	hasData := slices.ContainsFunc(record.Sums, func(sum checksum.Sum) bool { return sum != checksum.Zero })
+	return !hasData && r.state.Table.IsUnwritten(record.Blocks.First, record.Blocks.Count)
 }
 
 // storeSums gives the table the sums of record, except where one is checksum.Lost.

@@ -66,10 +66,13 @@ func (s *State) Grow(t *task.Task, blockCount int64) error {
 	}
 	s.space.mutex.Lock(t)
 	defer s.space.mutex.Unlock()
-	blockCount = max(blockCount, s.space.blockCount)
+	return s.allocate(t, max(blockCount, s.space.blockCount), s.space.isSparse)
+}
+
+func (s *State) allocate(t *task.Task, blockCount int64, isSparse bool) error {
 	segments := s.Table.CollectStoredSegments()
 	shareCount := cmp.Or(s.space.shareCount, s.countNeededShares(segments.Count())+minSpareShares)
-	if !s.space.isSparse {
+	if !isSparse {
 		segments.Add(rangeset.Range{Count: countSegments(blockCount)})
 		shareCount = segments.Count()
 	}
@@ -86,6 +89,40 @@ func (s *State) Grow(t *task.Task, blockCount int64) error {
 	}
 	s.space.blockCount = blockCount
 	s.Table.SetBlockCount(blockCount)
+	return nil
+}
+
+// findAllocatedSegments spares Grow one operation for each run of a sparse table's stored segments, if both files occupy enough space for them.
+func (s *State) findAllocatedSegments(t *task.Task, options Options) {
+	segments := s.Table.CollectStoredSegments()
+	if !s.space.isSparse || segments.IsEmpty() {
+		return
+	}
+	isAllocated := true
+	_ = t.Offload(func() error {
+		for _, path := range ListPaths(options.Path)[2:] {
+			info, err := options.FileSystem.Stat(path)
+			isAllocated = isAllocated && err == nil && info.AllocatedBytes >= segments.Count()*checksum.SegmentSize
+		}
+		return nil
+	})
+	if isAllocated {
+		s.space.segments.AddSet(segments)
+	}
+}
+
+// IsSparse reports that the table's pages are allocated only before their write-back.
+func (s *State) IsSparse() bool { return s.space.isSparse }
+
+// AllocateAll gives a sparse state the space of a thick one, also for later growth. The next Store makes that durable.
+// After an error it stays sparse.
+func (s *State) AllocateAll(t *task.Task) error {
+	s.space.mutex.Lock(t)
+	defer s.space.mutex.Unlock()
+	if err := s.allocate(t, s.space.blockCount, false); err != nil {
+		return err
+	}
+	s.space.isSparse, s.Table.BeforeWriteBack = false, nil
 	return nil
 }
 
