@@ -10,9 +10,9 @@ The finders of earlier bugs wrote 177 scripts with real processes, which are not
 | L55 | 65 of 320 MiB of flushed writes are in no image and no quarantine. They are reported | [An assumption of class 3](../bugs/L55-repair-with-full-quarantine.md). 0.4.0 kept them |
 | L63 | With `log` as the stale file, 8 flushed blocks are served in their old version. They are reported, and kept in the quarantine. With an empty peer, their reads fail | [Class 3](../bugs/L63-two-log-files-lose-last-commit.md), since a node in sync writes one log file. 0.4.0 served the write |
 | L66 | `status --check` passes, and 1,000 reads fail after the failover | A known issue |
-| S16, for sparse volumes | On a full data directory, writes to new regions of a sparse volume fail, although its image is on another file system | By design: their checksum pages are allocated at the first write. The script used them in place of thick volumes, and passes with adopted ones |
+| S16, for sparse volumes | On a full data directory, writes to new regions of a sparse volume fail, although its image is on another file system | [Fixed since](../bugs/S16-full-data-directory-fails-sparse-volumes.md) |
 
-## A regression in speed, undiagnosed
+## A regression in speed
 
 S17 first missed a timeout of 240 s, and then its limit of 24 s, with 40 s. Side by side, 0.4.0 missed it too: 90 and 47 s, against 85 and 47 s on 0b519a25. But the guests' latency differs.
 The load is `twindisk-guest --profile uniform --rate 20000 --touched 1GiB` on 40 new sparse volumes of 100 GiB, on tmpfs, with a log of 8 MiB. The load average was about 50.
@@ -25,6 +25,8 @@ The load is `twindisk-guest --profile uniform --rate 20000 --touched 1GiB` on 40
 | The first 8 s on a sole node | 6.6 | 221 |
 
 So it needs no resync. The suspects are the allocation of a sparse volume's checksum pages, and the checkpoints of a small log. A trial with a larger log was void, since `log_size` applies only to a new log.
+
+The cause was [S204](../bugs/S204-first-writes-wait-for-metadata.md). On c5790de6 and three busy vCPUs, the whole of S17 had a p99 of 113 ms. Its resync took 79 s, so the script still failed.
 
 ## Passed after an adaptation
 
