@@ -1,0 +1,13 @@
+# Changes of `test/servers`
+
+[The failures](slow-landing-machine.md) have the evidence. No timeout, load or seed of an existing test has changed. A second reader has yet to check this list.
+
+| Test | Change | Reason |
+|---|---|---|
+| All | The nodes are the released program. Only the tests that inject a disk fault have the simulated disk, and `SetDiskFault` fails without one | It blocked the control loop on the real disk. No test here used its power loss. Its random delay of up to 4 ms for each sync is gone too |
+| All | `make test` keeps their files on tmpfs | Over 30 pairs, witnesses and `/run` directories shared one disk. **Lost:** CI no longer migrates a guest on a real disk with direct I/O. `go test ./test/servers` and `bench/migration.sh` still do |
+| `TestOneVMRunsWithEveryWriteAfterAFaultInAMigrationOnSlowDisks`, `TestBackupsOfAWritingGuestOnSlowDisks` | New: two of the six cases, and the same history with 5 backups, on disks that delay each operation by up to 40 ms | They keep slow storage covered, with the same checks. The witness's disk is not slow |
+| `requireOneWriterOfEachVolume` | Its ten writes need both nodes in sync in one term with one primary, but no longer a witness that answers at each poll | One slow read of the witness restarted the count. The test still ends only once either node could take over, and neither has a problem |
+| `TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover` | It waits until the pair can fail over before it powers node a off | By reading: no takeover is promised otherwise |
+| The steps of a migration | They fail at once, with the command's error, if `vms migrate` has ended | They showed only a timeout, 90 s later |
+| The checks of consoles | The same patterns, but a failure prints only the matching line | It printed whole consoles |
