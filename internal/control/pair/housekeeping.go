@@ -81,12 +81,16 @@ func (p *Pair) runDeferredComparisons(t *task.Task) {
 
 // checkImageLinks notices image files that were removed, or replaced by a rename, while they are open.
 // The node carries on with the open file, which may be the only copy. A restart loses it, so it takes no write without the peer.
-func (p *Pair) checkImageLinks(t *task.Task) {
-	for _, v := range p.listVolumes() {
+func (p *Pair) checkImageLinks(t *task.Task) { p.checkImageLinksInParallel(t, 1) }
+
+// checkImageLinksInParallel is checkImageLinks with up to threadCount threads, for a caller that guests wait for.
+func (p *Pair) checkImageLinksInParallel(t *task.Task, threadCount int) {
+	_ = task.ForEach(t, p.listVolumes(), threadCount, func(t *task.Task, v *volume) error {
 		// An offline volume has no open file whose content a restart could lose.
 		v.isUnlinked = !v.IsOffline() && p.catalog.IsImageUnlinked(t, v.entry, v.imagePath)
 		v.IsUnlinked.Store(v.isUnlinked)
-	}
+		return nil
+	})
 	// Stop closes the volumes only after its own check, which a slower one must not undo.
 	isOutdated := p.stopping && p.machine.GetState().IsOutdatedAfterRestart
 	p.machine.SetOutdatedAfterRestart(isOutdated || slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.isUnlinked }))

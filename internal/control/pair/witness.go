@@ -79,7 +79,7 @@ func (p *Pair) syncForFailover(t *task.Task) error {
 	}
 	var isChecked bool
 	p.Go(func(t *task.Task) {
-		p.checkImageLinks(t)
+		p.checkImageLinksInParallel(t, volumeParallelism)
 		isChecked = true
 		p.changed.Notify()
 	})
