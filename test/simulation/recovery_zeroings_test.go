@@ -89,7 +89,7 @@ func TestHoleOnOneNodeDoesNotEndZeroing(t *testing.T) {
 
 func TestZeroingsInFlightAreBounded(t *testing.T) {
 	const requestCount = 100
-	for requestSize, expectedCount := range map[int64]int{block.Size: 16, block.MaxZeroSize / 4: 4, block.MaxZeroSize: 1} {
+	for requestSize, expectedCount := range map[int64]int{block.Size: 32, block.MaxZeroSize / 4: 4, block.MaxZeroSize: 1} {
 		forEachSeed(t, 1, func(s *simulation) {
 			c := startTrimScenario(s, (requestCount+1)*requestSize)
 			inFlightCount, maxCount, pendingCount := 0, 0, requestCount
@@ -116,6 +116,30 @@ func TestZeroingsInFlightAreBounded(t *testing.T) {
 			require(maxCount == expectedCount, "%d discards of %d bytes were in flight, expected %d", maxCount, requestSize, expectedCount)
 		})
 	}
+}
+
+func TestWritePassesQueuedZeroingsAndFlushDoesNot(t *testing.T) {
+	const zeroingCount = 6
+	forEachSeed(t, 2, func(s *simulation) {
+		c := startTrimScenario(s, (zeroingCount+1)*block.MaxZeroSize)
+		c.delayDiscards(c.secondary, 100*time.Millisecond)
+		appliedCount := 0
+		c.Hosts[c.secondary].Disk.OnApply = func(path string, op *store.Op) {
+			if path == trimmedPath && op.Kind == store.Discard {
+				appliedCount++
+			}
+		}
+		for index := range int64(zeroingCount) {
+			c.startUnchecked(trimmedVolume, &block.Request{Op: block.OpZero, Offset: (index + 1) * block.MaxZeroSize, Length: block.MaxZeroSize}, func() {})
+		}
+		for appliedCount < zeroingCount/2 {
+			previousCount := appliedCount
+			requireNoError(c.writeBlocks(c.primary, trimmedVolume, 0, 1))
+			require(appliedCount <= previousCount+1, "a write has waited for %d zeroings", appliedCount-previousCount)
+		}
+		requireNoError(c.execute(trimmedVolume, &block.Request{Op: block.OpFlush}))
+		require(appliedCount == zeroingCount, "a flush has ended after %d of %d earlier zeroings", appliedCount, zeroingCount)
+	})
 }
 
 // Under an open record, the damage would pass as a torn write.

@@ -42,7 +42,7 @@ func (v *Volume) flushAfter(op *operation, isBarrier bool, done func(error)) {
 		done(request.Err)
 	}
 	flush := v.prepareOperation(request)
-	flush.abortCount = op.abortCount
+	flush.abortCount, flush.closesZeroings = op.abortCount, isBarrier
 	v.beginGuestOperation(flush)
 	v.replicate(flush)
 }

@@ -60,6 +60,8 @@ type operationState struct {
 	// logEnd is what the witness must hold before a sole node acknowledges a flush.
 	logEnd wal.Offset
 	isFUA  bool
+	// closesZeroings marks the flush of completeZeroing. It covers only operations that have ended, so it passes all that wait.
+	closesZeroings bool
 	// failedDecisionCount counts the decisions that have left an open record under the write.
 	failedDecisionCount int
 	// rewrittenBlocks is the result of findRewrittenBlocks when the request was admitted.

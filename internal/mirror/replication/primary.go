@@ -78,6 +78,9 @@ const (
 func (p *primary) submit(op *operation) {
 	computeSums(op.sums[:], op.data)
 	p.waiting.Push(op)
+	if op.closesZeroings && !faultpoint.IsActive("barrier-waits-for-queued-zeroings") {
+		p.moveToFront(p.waiting.Len() - 1)
+	}
 	p.startWaiting()
 }
 
@@ -96,6 +99,9 @@ func (p *primary) startWaiting() {
 			break
 		}
 		if p.exceedsZeroingBudget(op) {
+			if p.promoteNextWrite() {
+				continue
+			}
 			break
 		}
 		if op.header.Type == wire.Flush && p.isFlushed() {

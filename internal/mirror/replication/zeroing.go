@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/faultpoint"
 	"twindisk/internal/base/rangeset"
@@ -17,7 +19,7 @@ const (
 	// zeroingBudget bounds the blocks of a volume's started zeroings.
 	zeroingBudget = block.MaxZeroSize / block.Size
 	// maxStartedZeroingCount bounds their number, since each has a task on both nodes.
-	maxStartedZeroingCount = 16
+	maxStartedZeroingCount = 32
 	// A run of up to minHoleBlockCount blocks is read as fast as it is mapped. A job locks at most maxHoleJobBlockCount blocks.
 	minHoleBlockCount, maxHoleJobBlockCount = wire.MaxBlockCount, 256 << 20 / block.Size
 )
@@ -33,6 +35,25 @@ func (op *operation) getZeroingCost() int64 {
 // exceedsZeroingBudget reports that op must wait for the end of a started zeroing.
 func (p *primary) exceedsZeroingBudget(op *operation) bool {
 	return p.startedZeroingCost+op.getZeroingCost() > zeroingBudget && !faultpoint.IsActive("zeroings-without-budget")
+}
+
+// promoteNextWrite lets a write pass the waiting zeroings, unless a flush precedes it. Each of them holds its lock, so none overlaps it.
+func (p *primary) promoteNextWrite() bool {
+	waiting := p.waiting.Items()
+	index := slices.IndexFunc(waiting, func(op *operation) bool { return op.header.Type != wire.Zero })
+	if index < 0 || waiting[index].isFlush() && !faultpoint.IsActive("flush-passes-queued-zeroings") {
+		return false
+	}
+	p.moveToFront(index)
+	return true
+}
+
+// moveToFront makes the waiting operation at index the first, and keeps the order of the others.
+func (p *primary) moveToFront(index int) {
+	waiting := p.waiting.Items()
+	op := waiting[index]
+	copy(waiting[1:], waiting[:index])
+	waiting[0] = op
 }
 
 // SettleZeroedHoles precedes the jobs like template for blocks. It spares them the long holes under open zeroings.
