@@ -15,13 +15,24 @@
 
 1. A block is settled without a read only if, on every reachable node, it is a hole in a synced image of full size, has no payload, is not bad, and expects zeros: by its open record, or without one by its checksum.
    Tables B and C choose zeros for such a block too, without a copy or a report. The settlement changes no image. If either node fails its sync, its listing or its size, the blocks take the ordinary path.
-2. The budget only delays the start of a zeroing, in the primary's one queue. So the order of writes and flushes is unchanged.
+2. The budget only delays the start of a zeroing. No guest's flush passes it, and [writes do](S1120-writes-wait-for-queued-zeroings.md) only in other blocks.
 
-**Result.** The script's flush took 36 s before, and 0.02 s after, on tmpfs.
+**Result.** The script's flush took 36 s before, and 0.02 s after, on tmpfs. With 8 discards of 1 GiB over written data, it took 39 s and 8 s, in single runs.
+
+The simulator's random zeroings are too short for the job of part 1. With its minimum length set to 0, the block histories and 300 seeds each of five random tests passed.
 
 **Tests.** `TestHolesUnderOpenZeroingNeedNoRead`, `TestHoleOnOneNodeDoesNotEndZeroing`, `TestUnprovenHoleIsNoZeroedHole` and `TestZeroingsInFlightAreBounded`, each with a fault point, and `TestZeroedHolesExpectOnlyZeros`.
 
-**Cost.** Large discards no longer overlap. Protocol 6 has a new use of the flag `Hole`, in `Map` and `Zero`.
+**Cost.** Protocol 6 has a new use of the flag `Hole`, in `Map` and `Zero`. Deep queues of discards are slower where each waits for the disk. One NBD client on an empty volume, on three shared vCPUs:
+
+| Discards/s | Before | After |
+|---|---|---|
+| 1 GiB at depth 32, tmpfs | 3,966; 2,176; 4,443 | 1,686; 1,596; 1,979 |
+| The same on ext4 with writes of 4 ms | 363; 280; 607 | 58; 56; 56 |
+| 64 KiB at depth 128, on that disk | 3,031; 2,685; 2,800 | 1,076; 1,113 |
+| 64 KiB at depth 1, on that disk | 61; 61; 60 | 62; 62; 63 |
+
+The last two runs at depth 128 did not alternate with the others. Discarding a volume of 100 GB on that disk takes 2 s instead of 0.3.
 
 **Rejected.**
 

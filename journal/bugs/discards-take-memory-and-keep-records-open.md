@@ -8,16 +8,17 @@
 
 **Cause.** A discard has no buffer, so only its volume's quota applied, which admitted 512. Each had a coroutine on both nodes.
 
-**Fix.** A volume admits 64 requests without a buffer, and starts 16 zeroings at once. The first bound also covers block status.
+**Fix.** A volume admits 64 requests without a buffer, and starts 32 zeroings at once. The first bound also covers block status.
 
-**Result.** 200 NBD clients with 512 discards of 4 KiB each, on tmpfs, in single runs. Both nodes began at 151 MiB.
+**Result.** 200 NBD clients with 512 discards of 4 KiB each, on tmpfs, in single runs. Both nodes began at 150 to 158 MiB.
 
 | | The primary's peak RSS, MiB | The secondary's | Discards/s |
 |---|---|---|---|
 | Before | 1,177 | 273 | 10,200 |
-| After | 265 | 194 | 13,100 |
+| After | 299 | 220 | 14,200 |
+| With 16 zeroings at once, which halved their rate on a disk of 4 ms | 265 | 194 | 13,100 |
 
-**What remains.** The bound is for each volume, so that memory grows with their number: by about 0.6 MiB for each. Taking it from the pool would make small writes wait for other guests' discards.
+**What remains.** The bound is for each volume, so that memory grows with their number: by about 0.7 MiB for each. Taking it from the pool would make small writes wait for other guests' discards.
 
 **Tests.** `TestClaimsWithoutBufferAreBounded`, `TestZeroingsInFlightAreBounded`.
 
