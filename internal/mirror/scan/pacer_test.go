@@ -179,6 +179,22 @@ func TestScanLetsGuestsWorkOffBacklog(t *testing.T) {
 	require.Less(t, getP99(latencies), 10*time.Millisecond)
 }
 
+// The guests use 80% of the disk, and a floor of half their queue asks for more than the rest.
+func TestQueueThatAnUrgentScanCausesDoesNotRaiseItsFloor(t *testing.T) {
+	const channelCount, requestTime, chunkTime, duration = 32, 1280 * time.Microsecond, 10 * time.Millisecond, 10 * time.Second
+	for seed := range uint64(3) {
+		d := newPacedDisk(t, seed, channelCount)
+		d.isUrgent = true
+		d.startGuests(20_000, requestTime)
+		d.RunFor(time.Second)
+		d.startScan(chunkTime)
+		beside, chunkCount := d.measure(duration)
+		require.Less(t, getP99(beside), 3*chunkTime)
+		require.Less(t, d.pacer.control.floor, float64(channelCount))
+		require.Greater(t, time.Duration(chunkCount)*chunkTime, channelCount*duration/10)
+	}
+}
+
 func TestLatencyWithAnotherCauseDoesNotSlowScan(t *testing.T) {
 	const duration, chunkTime = time.Minute, 20 * time.Millisecond
 	for seed := range uint64(5) {

@@ -27,6 +27,8 @@ const (
 	minSampleDuration, sparseSampleDuration, maxSampleDuration = 20 * time.Millisecond, 200 * time.Millisecond, time.Second
 	// Scans pause for one of pausePeriod samples. The latest historyLength samples of each kind are compared.
 	pausePeriod, historyLength = 8, 5
+	// The guests' queue is still draining if a sample's depth is below drainRatio times that of the previous one.
+	drainRatio = 0.9
 )
 
 // windowControl chooses how many chunks may be in flight beside guests. It compares the guests' latency during scans with
@@ -44,6 +46,8 @@ type windowControl struct {
 	// isPaused means that no chunk may start.
 	isPaused bool
 	sample   sample
+	// drainingDepth is that of the previous sample if the pause has been prolonged, and otherwise 0.
+	drainingDepth float64
 	// scanSampleCount counts the samples since the last one without scans.
 	scanSampleCount         int
 	withScans, withoutScans history
@@ -84,7 +88,11 @@ func (c *windowControl) isSampleComplete(now time.Duration) bool {
 // finishSample starts the next sample.
 func (c *windowControl) finishSample(now time.Duration) {
 	depth := float64(c.sample.GetSum()) / float64(now-c.sample.startedAt)
-	if c.sample.hasChunks {
+	if c.isQueueInherited(depth) {
+		c.drainingDepth, c.sample = depth, sample{startedAt: now}
+		return
+	}
+	if c.drainingDepth = 0; c.sample.hasChunks {
 		c.scanSampleCount++
 		c.withScans.add(&c.sample.Histogram)
 		c.adjustWindow(depth >= saturationDepth)
@@ -94,6 +102,13 @@ func (c *windowControl) finishSample(now time.Duration) {
 		c.withoutScans.add(&c.sample.Histogram)
 	}
 	c.isPaused, c.sample = c.scanSampleCount >= pausePeriod-1, sample{startedAt: now}
+}
+
+// isQueueInherited reports that a pause, whose latest sample has depth, must go on because it may still show the
+// scans' effect. That queue would raise the floor, which would lengthen the queue.
+func (c *windowControl) isQueueInherited(depth float64) bool {
+	isDeep := depth > slices.Min(c.pauseDepths[:])+maxFloor
+	return c.isPaused && !c.sample.hasChunks && isDeep && (c.drainingDepth == 0 || depth < drainRatio*c.drainingDepth)
 }
 
 func (c *windowControl) adjustWindow(isSaturated bool) {
