@@ -184,6 +184,33 @@ func TestShortResyncAttemptsMakeProgress(t *testing.T) {
 	})
 }
 
+// A search of the whole volume for holes may take longer than each attempt.
+func TestRepeatedResyncAttemptStartsWithAShortSearchForData(t *testing.T) {
+	const sizeBytes = 4 << 30
+	forEachSeed(t, 2, func(s *simulation) {
+		c := startScenario(s)
+		c.isIdle = true
+		c.excludeSecondary()
+		c.createVolume("bulk", sizeBytes)
+		requireNoError(c.writeBlocks(c.primary, "bulk", 0, 1))
+		var searchedBytes int64
+		c.Hosts[c.primary].Disk.Observer = func(path string, op *store.Op) {
+			if path == getImagePath("bulk") && op.Kind == store.ListExtents && searchedBytes == 0 {
+				searchedBytes = op.Length
+			}
+		}
+		c.start(c.secondary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return searchedBytes > 0 }), "no resync has searched for holes")
+		c.Network.Cut()
+		c.RunFor(3 * time.Second)
+		searchedBytes = 0
+		c.Network.Heal()
+		c.awaitInSync()
+		require(searchedBytes > 0 && searchedBytes <= sizeBytes/64, "the second attempt began with a search of %d bytes", searchedBytes)
+		c.requireIdentical("bulk", 0, 1)
+	})
+}
+
 // A resync's copy precedes its entry in the log, so the target's checksum may be that of the previous content.
 func TestCopyThatPowerLossInterruptsNeedsOneCommandAfterPromotion(t *testing.T) {
 	runScenario(t, func(c *scenario) {

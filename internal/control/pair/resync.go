@@ -24,7 +24,7 @@ const (
 
 // runResync compares the blocks in which the copies may differ, beside the guests.
 func (p *Pair) runResync(t *task.Task, s *session) error {
-	followsInterruption := p.resync.statistics != nil && !p.resync.isFinished
+	followsInterruption, previousBytes := p.resync.statistics != nil && !p.resync.isFinished, p.resync.totalBytes
 	p.resync = resyncProgress{isRunning: true, totalBytes: p.countUnsynced(t), statistics: &scan.Statistics{}}
 	statistics := p.resync.statistics
 	p.announceResyncState()
@@ -41,9 +41,14 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 			return err
 		}
 	}
-	if err := p.skipHoles(t, s, statistics); err != nil {
-		return err
+	// A short attempt would spend all its time on the holes again. Far more unsynced bytes show a replaced disk.
+	if !followsInterruption || p.resync.totalBytes > 2*previousBytes {
+		if err := p.skipHoles(t, s, statistics); err != nil {
+			return err
+		}
 	}
+	sizeBytes := p.countUnsynced(t)
+	p.resync.startEstimate(unsyncedSample{p.Now(), sizeBytes})
 	var lastAttemptAt time.Duration
 	for {
 		if err := p.scanUnsynced(t, s, p.listVolumes(), lastAttemptAt != 0 && p.Now() > lastAttemptAt, statistics); err != nil {
@@ -92,12 +97,7 @@ func (p *Pair) scanUnsyncedHoles(t *task.Task, s *session, statistics *scan.Stat
 func (p *Pair) skipHoles(t *task.Task, s *session, statistics *scan.Statistics) error {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return 2*v.unsyncedCount*block.Size < v.entry.Size })
 	spec := scan.Spec{Selection: scan.SharedHoles, Job: replication.Job{Seed: p.options.Random.Uint64()}}
-	if err := p.scanComparable(t, s, volumes, spec, statistics); err != nil {
-		return err
-	}
-	sizeBytes := p.countUnsynced(t)
-	p.resync.startEstimate(unsyncedSample{p.Now(), sizeBytes})
-	return nil
+	return p.scanComparable(t, s, volumes, spec, statistics)
 }
 
 // scanComparable runs spec on those of volumes that can be compared, and leaves unsettled blocks to a later scan.

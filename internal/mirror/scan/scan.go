@@ -21,6 +21,8 @@ import (
 const (
 	// mapBlocks bounds the range of one search for data.
 	mapBlocks = 32 << 30 / block.Size
+	// A search reads the checksums of its range. So that of a resync, which may soon be interrupted, doubles from firstMapBlocks.
+	firstMapBlocks = 32 << 20 / block.Size
 	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
 	maxScanWeight = 64
 	// pauseCheckInterval is how often a scan of a paused volume checks for the pause's end and for its own cancellation.
@@ -121,6 +123,8 @@ type scanner struct {
 	unsettled rangeset.Set
 
 	nextDueAt time.Duration
+	// mapCount bounds the blocks of the next search for data.
+	mapCount int64
 	// weight is that of the chunks in flight, and finished announces the end of one.
 	weight   float64
 	finished task.Condition
@@ -136,7 +140,7 @@ type scanner struct {
 // Run scans volume on its own loop. When it returns nil, every selected block is settled: each
 // reachable copy holds the content that stands. Any other block gives an UnsettledError, whether it is reported or not.
 func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statistics) error {
-	s := &scanner{Spec: spec, volume: volume, statistics: statistics, nextDueAt: volume.Now()}
+	s := &scanner{Spec: spec, volume: volume, statistics: statistics, nextDueAt: volume.Now(), mapCount: mapBlocks}
 	if spec.CoverRate == 0 && spec.ReadRate == 0 {
 		s.MaxDeferral = math.MaxInt64
 	}
@@ -149,6 +153,7 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 	case UnsyncedHoles:
 		err = s.scanUnsyncedHoles(t)
 	case UnsyncedBlocks:
+		s.mapCount = firstMapBlocks
 		err = s.scanSelected(t, volume.GetUnsynced)
 	case DeferredBlocks:
 		err = s.scanSelected(t, volume.GetDeferred)
@@ -208,7 +213,8 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 			return ErrCancelled
 		}
 		grant := s.acquireGrant(t, 0, s.getDueTime(position))
-		layout, err := s.volume.MapData(t, rangeset.Range{First: position, Count: min(blocks.End()-position, mapBlocks)}, s.Job.LocalOnly)
+		layout, err := s.volume.MapData(t, rangeset.Range{First: position, Count: min(blocks.End()-position, s.mapCount)}, s.Job.LocalOnly)
+		s.mapCount = min(2*s.mapCount, mapBlocks)
 		s.Pacer.Release(grant)
 		if err != nil {
 			return err
