@@ -118,7 +118,7 @@ measure_failure() {
   target_flags=("${target_flags[@]:0:2}" --reconnect)
   [[ $fault != takeover ]] || target_flags+=(--failover-dir "$run_directory/pair0/b")
   start_guests "${@:2}" --duration 1h
-  wait_until has_warmed_up
+  wait_for_warm_up
   follow_logs
   sleep "$phase_seconds"
   start_phase failure
@@ -173,7 +173,7 @@ measure_rebuild() {
   [[ -z ${MIN_RATE:-} ]] || run_on_primary resync set --min-rate "$MIN_RATE"
   if [[ $1 == loaded ]]; then
     start_guests "${@:2}" --prefill=false --any-initial-data --duration 1h
-    wait_until has_warmed_up
+    wait_for_warm_up
     sleep $(((MEASURED_SECONDS + 1) / 2))
   fi
   start_node b

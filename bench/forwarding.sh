@@ -20,7 +20,7 @@ run_last_phase() {
 # measure_forwarded PROFILE [GUEST_FLAG...] reports the guests' latencies before and after the role has left their node.
 measure_forwarded() {
   start_guests "$@" --duration 1h
-  wait_until has_warmed_up
+  wait_for_warm_up
   sleep "$MEASURED_SECONDS"
   start_phase role-change
   move_role b
@@ -40,7 +40,7 @@ measure_event() {
   mount_point=$loop_directory/disks/$node
   target_flags=("${target_flags[@]:0:2}")
   start_guests "${@:2}" --duration 1h
-  wait_until has_warmed_up
+  wait_for_warm_up
   sleep "$phase_seconds"
   start_phase event
   case $1 in

@@ -55,6 +55,9 @@ start_guests() {
 # has_warmed_up is also true once the guests have exited.
 has_warmed_up() { is_measuring "$run_directory/progress.log" || ! kill -0 "$guest_pid" 2>/dev/null; }
 
+# wait_for_warm_up allows for the prefill, which takes minutes if it writes scattered blocks to disks.
+wait_for_warm_up() { TIMEOUT_SECONDS=900 wait_until has_warmed_up; }
+
 wait_for_guests() {
   wait "$guest_pid" ||
     exit_with_error "the guests failed: $(jq --compact-output '.problems[:2]' "$run_directory/result.json") $(tail --lines=1 "$run_directory/progress.log")"
@@ -68,7 +71,7 @@ measure_guest() {
   local samples=null
   start_guests "$@"
   if [[ $running_system == twindisk ]]; then
-    TIMEOUT_SECONDS=900 POLL_SECONDS=0.1 wait_until has_warmed_up
+    POLL_SECONDS=0.1 wait_for_warm_up
     samples=$(sample_verify)
     wait_for_guests
     samples="[$samples, $(sample_verify)]"
@@ -134,7 +137,7 @@ measure_tracked() {
   local volumes
   mapfile -t volumes < <(seq --format 'vm%02g' 0 $((VOLUMES - 1)))
   start_guests "$@" --duration 1h
-  TIMEOUT_SECONDS=900 wait_until has_warmed_up
+  wait_for_warm_up
   alternate_phases start_bitmaps delete_bitmaps
 }
 
@@ -146,7 +149,7 @@ measure_backup() {
   run_on_primary volume create source --size 3G --sparse
   run_fio --name=fill --ioengine=nbd "--uri=nbd+unix:///source?socket=$run_directory/pair0/a/nbd.sock" --rw=write --bs=1M --iodepth=4
   start_guests "${@:2}" --duration 1h
-  TIMEOUT_SECONDS=900 wait_until has_warmed_up
+  wait_for_warm_up
   "$BIN_DIRECTORY/twindisk" backup create "$run_directory/backups" source --rate "$1" --config "$run_directory/pair0/a/node.toml" >&2 &
   backup_pid=$!
   sleep 0.5
