@@ -25,4 +25,4 @@ The releases alternated on an otherwise idle 32-vCPU AMD EPYC VM. Each cell list
 
 **The stall has doubled,** and is at its target of 50 ms. An exclusion now checks each image's path ([L126](../bugs/L126-unlinked-image-of-secondary.md)) and causes a checkpoint (S652). Their shares were not measured.
 
-`event fail-a peak` gave no result on either commit with those settings. The cause was not examined, so a failed disk under `peak` is not timed.
+`event fail-a peak` gave no result on either commit with those settings. That did not repeat on three vCPUs, where [it has a result](resync-beside-guests.md#other-figures), as it has for a9d18a25. That page also traces the p99 during the resync.

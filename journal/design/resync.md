@@ -263,4 +263,6 @@ On commit 8dea909d the idle resync had 1,604 MB/s, or 68% of that machine's 2,37
 
 ## What remains
 
+[Later work](resync-beside-guests.md) traced the p99 and the rate of scattered blocks.
+
 A thick image is zeroed before its rebuild, and so is written twice. An image check has no estimate, and its rate was not measured.
