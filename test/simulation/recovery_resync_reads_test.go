@@ -48,31 +48,6 @@ func TestResyncTargetReadsFewOfItsMissedWrites(t *testing.T) {
 	})
 }
 
-// A batch of scattered blocks then needs one round trip instead of two.
-func TestResyncTargetReadsFewOfItsScatteredMissedWrites(t *testing.T) {
-	const copyCount, stride = 1024, 16
-	forEachSeed(t, 1, func(s *simulation) {
-		c := &scenario{injector: &injector{guests: startWithIdleGuests(s)}, primary: nodeA, secondary: nodeB}
-		c.createVolume("scattered", copyCount*stride*block.Size)
-		c.stopAndWait(c.secondary)
-		c.awaitSoleServer(c.primary, recoveryTimeout)
-		for index := range int64(copyCount) {
-			requireNoError(c.writeBlocks(c.primary, "scattered", index*stride, 1))
-		}
-		readCount := 0
-		c.Hosts[c.secondary].Disk.Observer = func(path string, op *store.Op) {
-			if op.Kind == store.Read && path == getImagePath("scattered") {
-				readCount++
-			}
-		}
-		c.start(c.secondary)
-		c.waitUntil(recoveryTimeout, "copied", func() bool { return c.getStatus(c.primary).Resync.CopiedBytes >= copyCount*block.Size })
-		require(readCount < copyCount/2, "the target has read %d of %d blocks", readCount, copyCount)
-		c.awaitInSync()
-		c.requireIdentical("scattered", 0, copyCount*stride)
-	})
-}
-
 func TestResyncCopiesNoDirtyBlockOfEqualImages(t *testing.T) {
 	runWithDirtyVolume(t, 0, func(c *scenario) {
 		c.start(c.secondary)

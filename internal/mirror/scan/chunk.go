@@ -21,8 +21,8 @@ const (
 	maxReadInterval = 20 * time.Millisecond
 	// After a screen that has spared no chunk a second read, unscreenedChunkCount chunks skip it.
 	unscreenedChunkCount = 64
-	// Each series of differingBlockCount compared blocks without an equal one spares the peer the read of unreadBlockCount blocks.
-	differingBlockCount, unreadBlockCount = wire.MaxBlockCount, 16 * wire.MaxBlockCount
+	// For each whole chunk in which a comparison finds no equal block, unreadChunkCount chunks spare the peer its read.
+	unreadChunkCount = 16
 )
 
 type chunkBuffer [block.MaxChunkSize]byte
@@ -98,16 +98,14 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range, buffer []byte) e
 	// Verify marks earlier reports as repaired wherever such a scan has settled the blocks.
 	job.Blocks, job.Buffer, job.ReadsBack = chunk, buffer[:chunk.Count*block.Size], s.Selection == AllBlocks
 	job.MayDecline = chunk.Count > 1
-	if job.ExpectsMissedWrites = s.unreadCount >= chunk.Count; job.ExpectsMissedWrites {
-		s.unreadCount -= chunk.Count
+	if job.ExpectsMissedWrites = s.unreadCount > 0 && chunk.Count == wire.MaxBlockCount; job.ExpectsMissedWrites {
+		s.unreadCount--
 	}
 	outcome, err := s.volume.Reconcile(t, job)
 	if outcome.CopiedBlocks < chunk.Count {
-		s.differingCount, s.unreadCount = 0, 0
-	} else if s.Selection == UnsyncedBlocks && !outcome.HasSkippedPeerRead {
-		s.differingCount += chunk.Count
-		s.unreadCount += s.differingCount / differingBlockCount * unreadBlockCount
-		s.differingCount %= differingBlockCount
+		s.unreadCount = 0
+	} else if s.Selection == UnsyncedBlocks && chunk.Count == wire.MaxBlockCount && !outcome.HasSkippedPeerRead {
+		s.unreadCount += unreadChunkCount
 	}
 	if errors.Is(err, replication.ErrSlowBlocks) {
 		return s.reconcileEachBlock(t, chunk, buffer)

@@ -132,9 +132,8 @@ type scanner struct {
 	progressAt time.Duration
 	// unscreenedCount is the number of further chunks that skip Volume.Screen.
 	unscreenedCount int
-	// unreadCount is the number of further blocks with Job.ExpectsMissedWrites. differingCount is that of the copied
-	// blocks that have yet to raise it.
-	unreadCount, differingCount int64
+	// unreadCount is the number of further chunks with Job.ExpectsMissedWrites.
+	unreadCount int
 }
 
 // Run scans volume on its own loop. When it returns nil, every selected block is settled: each
