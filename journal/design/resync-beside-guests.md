@@ -55,9 +55,10 @@ Above 4.3 ms the floor is a third of the time, which gives the reported rates. T
 | No gaps while the guests' p99 rises by less than half a chunk's duration | 921 to 949 against 673 to 1,179. On disks of 2,000 IOPS, 834 and 994 against 510 and 695, but at a p99 of 20 against 7 and 12 | No |
 | Batches in the scan of a dense range, for rebuilds | Not needed: after the pass over the holes, a rebuild's scattered data takes the batched path anyway | No |
 | Batches of 32 | Up to twice the rate, but a guest may wait behind four times as many operations on a hard disk | No |
-| **Scattered missed writes skip [the target's read](resync.md#the-targets-read),** and so one of two round trips | Overwrites: 8,478, 5,878, 4,504 against 7,818, 2,780, 3,438, at 6 to 7 against 8 to 14. Busy loops: 479, 704, 1,016 against 340, 354, 625, at 38 to 51 against 53 to 63. **First writes: no gain,** 532 to 1,635 against 559 to 2,021, and lower in five of six pairs | Yes |
+| Scattered missed writes skip [the target's read](resync.md#the-targets-read), and so one of two round trips | Overwrites: 8,478, 5,878, 4,504 against 7,818, 2,780, 3,438, at 6 to 7 against 8 to 14. Busy loops: 479, 704, 1,016 against 340, 354, 625, at 38 to 51 against 53 to 63. First writes: 532 to 1,635 against 559 to 2,021, and lower in five of six pairs. `TestResyncWithoutPermissionToServeKeepsItsProgress` failed in 11 of 60 seeds, probably because the copies outran the checkpoints | No |
 
-The losing variants were a few lines each, and were not committed. `TestResyncTargetReadsFewOfItsScatteredMissedWrites` covers the kept one.
+**So that rate is unchanged.** The last variant is the commit "Spare a resync's target the reads of scattered missed writes". The others were a few lines each, and were not committed.
+The two real runs at 20,000 writes/s above both had that variant.
 
 **What stands in the way:** a batch of first writes takes time in proportion to its blocks, probably because ext4 serializes allocating writes to one file. A higher rate then costs latency, which `resync set --min-rate` accepts.
 Not tried: batches that span volumes.
