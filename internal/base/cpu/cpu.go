@@ -21,12 +21,16 @@ const displacedAfter = 200 * time.Microsecond
 // wakes every 20 µs. Rescheduling also runs the timers and goroutines queued on that P.
 const rescheduleInterval = 2 * time.Millisecond
 
+// busyYieldInterval bounds the time for which a thread with a CPU of its own keeps a thread that has woken there waiting.
+// The kernel's threads that serve or complete disk requests often do. See journal/design/main-job-on-disks.md.
+const busyYieldInterval = 100 * time.Microsecond
+
 var start = time.Now()
 
 // Spinner belongs to one goroutine that rarely blocks in the Go runtime. The zero value is ready.
 type Spinner struct {
-	rescheduledAt time.Duration
-	reservation   reservation
+	yieldedAt, rescheduledAt time.Duration
+	reservation              reservation
 }
 
 // Reserve asks for a CPU on which no other thread of the process runs, until Release. It has no effect before
@@ -55,8 +59,9 @@ func (s *Spinner) WaitForSignal(signal *Signal) {
 // keeps it for long, Relax moves the caller to another CPU. It also calls RescheduleIfDue.
 func (s *Spinner) Relax() {
 	before := ReadClock()
-	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	yieldCPU()
 	now := ReadClock()
+	s.yieldedAt = now
 	switch {
 	case now-before <= displacedAfter:
 	case s.reservation.isHeld():
@@ -67,18 +72,25 @@ func (s *Spinner) Relax() {
 	s.RescheduleIfDue(now)
 }
 
-// IsRescheduleDue reports whether a goroutine that has no time to spin must call Relax. now is a result of ReadClock.
-func (s *Spinner) IsRescheduleDue(now time.Duration) bool {
+// IsRelaxDue reports whether a goroutine that has no time to spin must call Relax. now is a result of ReadClock.
+// Without a CPU of its own it does so rarely, since each call could cost it another thread's whole time slice.
+func (s *Spinner) IsRelaxDue(now time.Duration) bool {
+	return s.isRescheduleDue(now) || now-s.yieldedAt > busyYieldInterval && s.reservation.hasCPU.Load()
+}
+
+func (s *Spinner) isRescheduleDue(now time.Duration) bool {
 	return now-s.rescheduledAt > rescheduleInterval
 }
 
 // RescheduleIfDue passes through Go's scheduler. It precedes each system call that blocks the thread for a short time.
 func (s *Spinner) RescheduleIfDue(now time.Duration) {
-	if s.IsRescheduleDue(now) {
+	if s.isRescheduleDue(now) {
 		s.rescheduledAt = now
 		rescheduleLocally()
 	}
 }
+
+func yieldCPU() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
 // leaveCPU moves the calling thread to another of its CPUs, if it has one.
 func leaveCPU() {

@@ -66,6 +66,8 @@ type reservation struct {
 	// threadID is 0 unless the reservation is held.
 	threadID int
 	cpuIndex int
+	// hasCPU means that the thread is restricted to cpuIndex, and the others to other CPUs. Reading it needs no mutex.
+	hasCPU atomic.Bool
 	// threadTime is the thread's CPU time at the latest update, or 0 if the thread or the CPU has changed since.
 	threadTime time.Duration
 }
@@ -131,12 +133,19 @@ func (p *placement) update(elapsed time.Duration) (isInUse bool) {
 		p.renewLocked(r, loads[r.cpuIndex], elapsed)
 	}
 	isInUse = len(p.reservations) > 0
+	_, isRestricted := p.getSpareCPUsLocked()
+	for _, r := range p.reservations {
+		r.hasCPU.Store(isRestricted && r.cpuIndex != noCPU)
+	}
 	p.mutex.Unlock()
 	if p.mayRestrict {
 		for _, threadID := range p.system.listThreads() {
 			p.mutex.Lock()
 			p.placeThreadLocked(threadID)
 			p.mutex.Unlock()
+			if isRestricted {
+				yieldCPU() // The loop takes a millisecond, and a disk's thread may be waiting for this CPU.
+			}
 		}
 	}
 	return isInUse
@@ -184,6 +193,7 @@ func (p *placement) getSpareCPUsLocked() (spare unix.CPUSet, isRestricted bool) 
 func (p *placement) chooseCPULocked(r *reservation) {
 	spare, isRestricted := p.getSpareCPUsLocked()
 	r.cpuIndex, r.threadTime = noCPU, 0
+	r.hasCPU.Store(isRestricted)
 	if !isRestricted {
 		return
 	}
@@ -243,6 +253,7 @@ func (p *placement) release(r *reservation) {
 	defer p.mutex.Unlock()
 	threadID := r.threadID
 	r.threadID = 0
+	r.hasCPU.Store(false)
 	p.reservations = slices.DeleteFunc(p.reservations, func(other *reservation) bool { return other == r })
 	p.placeThreadLocked(threadID)
 }
@@ -253,9 +264,8 @@ func (p *placement) relocate(r *reservation) {
 	p.quiet.Clear(GetIndex())
 	p.chooseCPULocked(r)
 	p.placeThreadLocked(r.threadID)
-	hasCPU := r.cpuIndex != noCPU
 	p.mutex.Unlock()
-	if !hasCPU {
+	if !r.hasCPU.Load() {
 		leaveCPU()
 	}
 }

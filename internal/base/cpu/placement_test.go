@@ -122,6 +122,24 @@ func TestBusyMachineEndsAllRestrictions(t *testing.T) {
 	require.True(t, f.isCrowded.Load())
 }
 
+func TestBusySpinnerYieldsOftenOnlyOnItsOwnCPU(t *testing.T) {
+	f := newFixture(8, true)
+	var spinner Spinner
+	f.reserve(&spinner.reservation, otherThread)
+	f.runPeriod(1)
+	require.False(t, spinner.IsRelaxDue(busyYieldInterval))
+	require.True(t, spinner.IsRelaxDue(busyYieldInterval+1))
+
+	f.runPeriod(1, 0, 1, 2, 3, 4, 5, 6, 7)
+	require.False(t, spinner.IsRelaxDue(rescheduleInterval))
+	require.True(t, spinner.IsRelaxDue(rescheduleInterval+1))
+
+	f.runPeriod(1)
+	require.True(t, spinner.IsRelaxDue(rescheduleInterval))
+	f.release(&spinner.reservation)
+	require.False(t, spinner.IsRelaxDue(rescheduleInterval))
+}
+
 func TestSmallOrPhysicalMachineIsNeverRestricted(t *testing.T) {
 	for _, f := range []*fixture{newFixture(1, true), newFixture(2, true), newFixture(8, false)} {
 		for range 3 {

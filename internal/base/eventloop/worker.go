@@ -142,7 +142,7 @@ func (w *worker) runTurn(request turnRequest) {
 	if expectsInput {
 		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now+standbyDuration)
 	}
-	if w.spinner.IsRescheduleDue(w.now) { // A saturated worker never spins.
+	if w.spinner.IsRelaxDue(w.now) { // A saturated worker never spins.
 		isIdle := g.policy.isIdle()
 		g.mutex.Unlock()
 		w.relax(isIdle)
