@@ -41,6 +41,10 @@ const (
 	// Small turns count as at most maxSmallLoad cores. Beyond that, spinning workers only make batches smaller and
 	// cache misses more frequent, so further ones need a queue. See journal/design/many-volumes.md.
 	maxSmallLoad = 2.6
+	// From minMixedBulkLoad cores of bulk turns, small ones often find every worker in one of those. So a worker is then loaded only up
+	// to mixedCapacity, for up to maxMixedWorkerCount workers with cpusPerMixedWorker CPUs each. See journal/design/main-job-on-disks.md.
+	minMixedBulkLoad, mixedCapacity         = 0.3, 0.65
+	maxMixedWorkerCount, cpusPerMixedWorker = 4, 4
 	// From a mean gap of idleGap, the worker sleeps without a CPU or a Go processor of its own.
 	idleGap = time.Millisecond
 )
@@ -97,7 +101,12 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
 func (p *policy) countLoadedWorkers() int {
 	interval := max(p.meanInterval, 1)
 	smallLoad, bulkLoad := min(p.meanSmallDuration/interval, maxSmallLoad), p.meanBulkDuration/interval
-	return max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/p.WorkerCapacity)))
+	count := max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/p.WorkerCapacity)))
+	if bulkLoad < minMixedBulkLoad || !p.maySpin() {
+		return count
+	}
+	mixedCount := int(math.Ceil((smallLoad + bulkLoad) / mixedCapacity))
+	return max(count, min(mixedCount, maxMixedWorkerCount, p.getMaxWorkerCount()/cpusPerMixedWorker))
 }
 
 // isStreaming reports that bulk turns take more than one core.

@@ -29,7 +29,8 @@ func TestWorkersFollowTheLoad(t *testing.T) {
 		"five cores of small turns":  {2 * microsecond, 10 * microsecond, false, 3},
 		"rare bulk turns":            {5000 * microsecond, 100 * microsecond, true, 1},
 		"frequent bulk turns":        {400 * microsecond, 100 * microsecond, true, 1},
-		"two cores of bulk turns":    {50 * microsecond, 100 * microsecond, true, 3},
+		"two cores of bulk turns":    {50 * microsecond, 100 * microsecond, true, 4},
+		"five cores of bulk turns":   {20 * microsecond, 100 * microsecond, true, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPolicy(16)
@@ -38,6 +39,19 @@ func TestWorkersFollowTheLoad(t *testing.T) {
 			recordTurns(&p, now, time.Millisecond, 10*microsecond, false)
 			require.Equal(t, 1, p.countLoadedWorkers(), "after the load")
 		})
+	}
+}
+
+func TestBulkTurnsAddWorkersOnlyBesideManyUnusedCPUs(t *testing.T) {
+	for _, test := range []struct {
+		cpuCount      int
+		isCrowded     bool
+		expectedCount int
+	}{{32, false, 4}, {32, true, 3}, {8, false, 3}} {
+		p := newPolicy(test.cpuCount)
+		p.isCrowded = func() bool { return test.isCrowded }
+		recordTurns(&p, 0, 50*microsecond, 100*microsecond, true)
+		require.Equal(t, test.expectedCount, p.countLoadedWorkers(), "%+v", test)
 	}
 }
 
