@@ -52,6 +52,9 @@ func (s *stepSizer) recordStep(duration time.Duration) {
 
 // zeroInSteps calls zero for consecutive parts of length bytes at op.Offset. A file runs one step at a time.
 func (d *descriptor) zeroInSteps(op *Op, length int64, zero func(offset, length int64) error) error {
+	if op.Kind == WriteZeros {
+		d.allocateGrowth(op)
+	}
 	sizer := stepSizer{size: firstStepSize}
 	for offset, end := op.Offset, op.Offset+length; offset < end; {
 		stepLength := min(sizer.size, end-offset)
@@ -167,6 +170,15 @@ func (d *descriptor) overwriteNonZero(offset, length int64) error {
 		}
 	}
 	return nil
+}
+
+// allocateGrowth allocates the part of a WriteZeros beyond the end of the file in one call. The steps would leave an extent
+// for every 8 MiB on ext4. A write that spans two needs the inode's exclusive lock there, which sends its neighbors to threads too.
+func (d *descriptor) allocateGrowth(op *Op) {
+	size, err := d.getSize()
+	if start, end := max(size, op.Offset), op.Offset+op.Length; err == nil && d.medium == diskFile && start < end {
+		_ = unix.Fallocate(d.fd, unix.FALLOC_FL_KEEP_SIZE, start, end-start) // The steps report an error that matters.
+	}
 }
 
 func (d *descriptor) writeZeros(offset, length int64) error {

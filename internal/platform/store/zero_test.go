@@ -84,6 +84,18 @@ func TestSlowZeroingShortensItsSteps(t *testing.T) {
 	require.Len(t, lengths, progressCount)
 }
 
+func TestZeroingAllocatesGrowthBeforeItsFirstStep(t *testing.T) {
+	const length = 4 * firstStepSize
+	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, file.Close()) }()
+	d := &descriptor{fd: int(file.Fd()), medium: diskFile}
+	var status unix.Stat_t
+	require.NoError(t, d.zeroInSteps(&Op{Kind: WriteZeros, Length: length}, length, func(int64, int64) error { return unix.Fstat(d.fd, &status) }))
+	require.GreaterOrEqual(t, status.Blocks*512, int64(length))
+	require.Zero(t, status.Size, "only the steps extend the file")
+}
+
 func TestZeroingStepsAreShortButKeepHalfOfTheBandwidth(t *testing.T) {
 	const timePerKiB = time.Microsecond
 	for _, latency := range []time.Duration{20 * time.Microsecond, 500 * time.Microsecond, 4 * time.Millisecond} {
