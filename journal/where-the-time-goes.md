@@ -42,14 +42,37 @@ Writes of 256 KiB are 1.5% of the load, so 253 is also the limit of the p99. `fu
 | Share of the time with a disk request in flight; mean requests | 0.97; 7.7 | 0.91; 4.3 |
 | Disk requests a second: reads; checksum reads; log; write-back; other writes; syncs | 11,900; 6,900; 12,700; 13,100; 3,600; 2,100 | 440; 270; 13,100; 13,100; 3,700; 2,100 |
 
-**Why the slowest were slowest: they waited for a disk that had paused, and not for their own size.** 68% of `full`'s slowest 1% are at most 8 KiB, and only 3% are of 256 KiB.
+**Why the slowest were slowest: they waited for a disk that had paused, and not for their own size.** 67% of `full`'s slowest 1% are at most 8 KiB, and only 3% are of 256 KiB.
 
 | Cause | Evidence |
 |---|---|
-| The disk's kernel threads wait for a CPU behind a worker, which yields only every 2 ms while it has turns | In two kernel traces, the two disks paused for over 0.5 ms for 26 and 35 ms of each second, and QEMU's for 7. Of the 28 longest pauses, 24 were behind a thread of a node |
+| The disk's kernel threads wait for a CPU behind a worker, which yields only every 2 ms while it has turns | In two kernel traces, the two disks paused for over 0.5 ms for 26 and 35 ms of each second, and QEMU's for 7. Of the 28 longest pauses, 22 were behind a thread of a node |
 | The log's file has an extent for every 8 MiB. ext4 refuses a batch that spans two, and its neighbors, which then take a thread and a sync | 25 to 45 batches a second took 390 to 510 instead of 81 to 106, and later batches complete after them |
 | The backlog after a pause drains slowly, since the primary's disk is nearly always busy | Pauses of 1 to 2 ms, and episodes of 5 to 14 ms |
 | A garbage collection | One turn of 10 ms in `full` |
+
+### After the changes
+
+The same traces after [the changes](design/main-job-on-disks.md), on another machine of that type. **`full` had only 16 GB here,** with the same cache, and 6,400 checksum reads a second. `peak` ran for 8 s.
+
+| Stage | `full`: typical | Slowest 1% | 256 KiB | `peak`: typical | Slowest 1% | 256 KiB | Limit: 4 KiB; 256 KiB |
+|---|---|---|---|---|---|---|---|
+| The guest's own delays | 14 | 185 | 18 | 14 | 29 | 18 | |
+| Queueing for a worker | 64 | 146 | 120 | 56 | 147 | 112 | 0; 11 |
+| Waiting for overlapping writes and flushes | 2 | 106 | 4 | 2 | 138 | 6 | 0 |
+| Reading the rest of a partial block | 12 | 157 | 0 | 11 | 80 | 0 | 0 |
+| Copy | 3 | 6 | 18 | 3 | 10 | 20 | 0.4; 8 |
+| Checksum | 1 | 1 | 4 | 1 | 2 | 4 | 0.1; 3 |
+| Cipher | 12 | 38 | 110 | 10 | 41 | 110 | 2; 44 |
+| Link | 84 | 158 | 131 | 77 | 143 | 124 | 14; 37 |
+| The secondary's log | 123 | 572 | 76 | 120 | 533 | 99 | 70; 0 |
+| The secondary's image | 11 | 93 | 141 | 7 | 76 | 117 | 0; 150 |
+| The primary's log and image, after the reply | 4 | 275 | 17 | 3 | 342 | 12 | 0 |
+| **Sum** | **329** | **1,739** | **639** | **303** | **1,540** | **621** | **87; 253** |
+| p50; p99; p99.9 | 328 | 945 | 3,856 | 303 | 893 | 2,822 | |
+
+`full` is now at 3.8 times its limit for the typical write, and 3.7 times for the p99. The primary's turns take 2.29 cores and the secondary's 1.46, divided as before. Waiting takes 1.57 and 0.80.
+Half of the slowest 1% is still a wait for a disk, and the slowest 0.1% meet [pauses of the virtual CPUs](design/main-job-on-disks.md#what-stands-in-the-way).
 
 ## The fleet: 400 pairs
 
