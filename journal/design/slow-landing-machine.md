@@ -52,5 +52,6 @@ Rejected: an asynchronous read in the simulated disk, which would have to keep t
 | Run | Result |
 |---|---|
 | The package on tmpfs, with 8, 14 and 12 tests at once, before the fix of O1291 | One failure in three runs: O1291 |
+| The package on tmpfs with all fixes, 6 tests at once beside a full CI run | Passed. The three new cases have passed in 6 of 6 runs. The slow backups take 80 to 90 s, and are the longest test |
 | The tests without a simulated disk, on a slow disk with 19 stalls of over 4 s | All passed. The two of `TestGuestsMigrateBackAndForthBesideLoad` ended only once the delays were removed: their load exceeded the disk's rate, and had queued for 500 s |
 | `test/knownbugs`, 12 scripts at once. Their pairs were on tmpfs already | Each showed its bug in the first attempt |
