@@ -14,11 +14,13 @@
 
 **In 0.5.0** the script nearly failed again, because an image took [one allocating write for each commit](../design/resync.md#one-allocating-write-for-each-commit).
 
-**It shows again on a busy host.** On 63f84316 the script failed beside eleven others, with 53 attempts that each started with all 1,024 MiB, and then passed beside about eight. a9d18a25 failed in that second run. The cause is not traced.
+**It shows again on a busy host.** On 63f84316 the script failed beside eleven others, with 53 attempts that each started with all 1,024 MiB, and then passed beside about eight. a9d18a25 failed in that second run.
 
 **That cause,** from timestamps in a patched build. Of an attempt's 200 ms, the connection took 70, the pass over the holes 60 to 80, and the scan's own first search for data the rest. Each search reads both checksum files of up to 32 GiB. Most attempts compared no block.
 
 **Second fix.** An attempt that follows an interrupted one omits the pass, unless over twice as many bytes are unsynced. A resync's searches double from 32 MiB. `TestRepeatedResyncAttemptStartsWithAShortSearchForData` shows both.
 If the first attempt ends during the pass, the estimate of the time left counts holes as data.
+
+On a host with a load average of over 140, the script had made no progress in 33 attempts. It now passed twice, once with 995 MiB copied in 66 attempts. Its control passes.
 
 **What remains.** An attempt must outlast the connection, one chunk and one sync of the target's log.

@@ -36,6 +36,16 @@ A pause whose queue is over 8 above the least known one now lasts until that sto
 
 In one real run of that load, the floor peaked at 72 and fell to 17. But the p99 still reached 150 ms in the first seconds: the guests alone filled the three CPUs, and a queue at the limit of admission does not look as if it were draining.
 
+### Together
+
+`failure crash peak --rate 4000` on loop devices, in three alternated runs. The later code also has other speed work. **The limit of 1.5 is still missed,** and the machine was too busy to tell by how much.
+
+| | bbcee094 | 20327e41 |
+|---|---|---|
+| p99 before the crash | 11, 24, 14 | 39, 24, 9 |
+| p99 during the resync | 1,351, 93, 596 | 1,200, 39, 72 |
+| Its length, s | 4.9, 4.1, 4.8 | 5.2, 2.7, 3.3 |
+
 ## Scattered blocks
 
 A batch of eight blocks took 2.5 ms as overwrites on loop devices, 4 to 13 ms as first writes to ext4, and 12 to 17 ms on tmpfs beside four busy loops.
