@@ -116,5 +116,54 @@ The runs had 6 CPUs, on a machine with a load average of 90 to 210, and the code
 | fe645a2f | Failed after 1,464 s, beside other load | `TestPairRejoinsWithEverySecondBlockDirty`: S963. `TestRandomImageFailures` and `TestRandomBackupsBesideFailedImage`: reads beside a failing image, which e305d535 and its neighbors had fixed meanwhile. `TestRandomLossOfMetadataOnBothNodes`: the check predated L748. The fault point `clean-stop-with-incomplete-image`: its test no longer met it after L1000. `TestSoleNodeServesOnceRebootedWitnessIsConfirmed`: the audit records of O753 were in the compared output |
 | 71c87acb, only the simulator and the fault points | Failed | `TestPromotionServesNoBlockWhoseChecksumIsLost`: since S652 [its set-up](test-changes-bug-round-commands.md) could miss its state |
 | fce70ab2 | Failed | `TestBlockHistories`: [O1110](../bugs/O1110-repeat-overtakes-its-report.md). `TestDegradedPairWaitsForConfirmationAtEmptiedWitness`: the repair of the test above had dropped the command's warnings from the output |
+| 63f84316 | Passed in 966 s | |
+| 63f84316 | Passed in 884 s | |
+| 63f84316, on the slower machine that decides the landing | Failed after 1,248 s, before the linters | `TestFleetStatusHasUsageOfRunningPair`: [the test](#the-usage-in-fleet-status). `TestOneVMRunsWithEveryWriteAfterAFaultInAMigration` and `TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover`: [their own entry](slow-landing-machine.md) |
+| d3acb78f, with the new schedule | Passed in 1,205 s, beside other work on all CPUs | |
 
 Each change of the core gives every seed another schedule. So a scripted test whose outcome depends on a race fails only after some unrelated commit, as two of these did.
+
+## After the refusal of 63f84316
+
+### The usage in `fleet status`
+
+`TestFleetStatusHasUsageOfRunningPair` saw 0 promised bytes beside a positive write latency. **The test was wrong.** The latency is the higher one of the two nodes' reports, and the space is that of the node
+with less to spare. Each node measures its space every second and reports every 5 s, so node b's report could still predate the volumes. Normally node a's is then chosen, since it promises 128 MiB more.
+But the tests share `/dev/shm`, and if another one frees more than that between the two reports, node b seems fuller.
+
+With node b's measurement delayed, and a file of 2 GiB removed after the start, 3 of 3 runs failed with CI's message. With the wait for both reports, 0 of 3 did.
+A first attempt *created* that file instead, and reproduced nothing. The landing's output lacks the reports themselves, so the match rests on the message.
+
+`--fits` is thus as old as the documented reports, and never mixes the free space of one with the promises of another. The reference now says that it can overlook a new volume.
+
+### The search for the next failure
+
+A model read most of the real-time tests that are new since a9d18a25. It found one kind of race: five assertions required a log record right after a reply, although a goroutine writes the log.
+None of them failed in any run. They now use `WaitForLogText`.
+
+The runs had 4 CPUs and 4 to 10 tests at once, mostly at a load average of 75 to 180. Temporary patches added random delays.
+
+| Slowdown | Packages | Result |
+|---|---|---|
+| Goroutine starts up to 200 ms, syncs and the log's writer 150 ms, publications 400 ms, the space measurement 800 ms, a loop's turn 40 ms | 14 under `test/`, `cmd/twindisk`, `packaging/hooks` and `internal/witness/server`, once each | All passed |
+| Twice those delays, and also of the peer's messages, a client's release, hooks and the test's own steps | `api`, `backup`, `chains`, `forwarding`, `operations` and `volumes`, once each | All passed |
+| The same | `verify` | Four tests failed, because the patch slept on the control loop for each of hundreds of notifications, and the node was rightly excluded. With at most one such sleep in 300 ms, all passed |
+| 8 ms on average for each sync | `campaign` and `race`, on tmpfs | Both passed |
+| A disk that stalls for 3 s about every 23 s, or 6 s about every 36 s | `campaign` and `race`, once with each | All passed. The campaign took 610 s and 973 s with 4 pairs, against 413 s in the row above |
+| The lowest priority, beside the campaign | The 67 other unit packages, three times each | All passed |
+| None | The new tests on btrfs and ext4, 15 to 20 times each | All passed |
+
+One run of a package says little about a failure that comes once in a hundred. The test above passed under these delays too, since it also needed a change of the shared free space.
+
+### The schedule
+
+| Change | Reason |
+|---|---|
+| The linters run beside the simulator, at a low priority | They ran alone at the end, and the refused run had not even reached them |
+| So do the compilation of the tests and `test/pairtest`, which builds five variants and five releases | About 5 minutes of CPU time, with warm dependencies, ran in bursts beside tests with real timeouts, and held their slots |
+| The unit packages run four at a time after the system packages, the slowest first | They took 350 s in all, mostly waiting, in two slots |
+| `test/servers` runs on tmpfs | [Its changes](test-changes-bug-round-servers.md) |
+| Each phase prints its end, and a failed CI ends with a summary | The landing shows only the start and the end of the output |
+
+**The gain has not been measured on an idle machine.** From the packages' durations, it should be about 200 s on the slower one. In the run of d3acb78f, the phases ended after 390, 996 and 1,196 s.
+A third slot for system packages was rejected: the campaign, at 525 s on that machine, would bound the gain to about a minute, at the cost of more contention.

@@ -12,3 +12,5 @@
 | The campaign's `switchOver` | It waits until the pair is in sync. It is repeated only if it was refused before its start, and the pair has left the sync or its term | A busy machine excludes a node after 500 ms, and the refusal is then right. The campaign's other commands already did this, after any error |
 | `TestCampaignFindsADiskThatLosesWrites` | Its waits for an in-sync pair accept a status with problems | The product's continuous verify can report the planted fault first, and that problem never ends. The checkers must still find the same violation |
 | `TestCommandsThatNeedNoDaemonAreAudited` | Its commands have a fixed order, and its pair delays the takeover | It ranged over a map. `volume complete` now rightly fails after `accept-image`, and for an excluded node |
+| `TestFleetStatusHasUsageOfRunningPair` | It also waits until each node's report counts both volumes. Its assertions are unchanged | The nodes report independently, every 5 s |
+| `TestGuestThatIgnoresThePowerButtonDoesNotPreventASwitchover`, one assertion each in `test/attach/name_reuse_test.go`, `test/attach/fencing_test.go` and `test/e2e/hooks_test.go`, and `TestWhollyDifferentDisk` | They wait for the log record that they required at once | A node writes its log asynchronously, and promises no order between a record and a reply |
