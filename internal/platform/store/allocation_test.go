@@ -4,12 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/base/block"
+	"twindisk/internal/base/eventloop"
 )
 
 // countUnreservedBlocks returns the blocks of the ext4 at directory that are neither allocated nor preallocated.
@@ -39,4 +41,51 @@ func TestExactAllocationPreallocatesNothingOnExt4(t *testing.T) {
 		require.Equal(t, data, buffer)
 	}
 	require.LessOrEqual(t, initialCount-countUnreservedBlocks(t, directory), 2*writeCount)
+}
+
+// manualExecutor keeps each offloaded function until the test runs it.
+type manualExecutor struct {
+	eventloop.Executor
+	pending []func()
+}
+
+func (e *manualExecutor) Offload(work, done func()) {
+	e.pending = append(e.pending, func() { work(); done() })
+}
+
+func (e *manualExecutor) runPending(index int) {
+	callback := e.pending[index]
+	e.pending = slices.Delete(e.pending, index, index+1)
+	callback()
+}
+
+func TestExactAllocationNeverOverlapsRead(t *testing.T) {
+	opened, err := os.Create(filepath.Join(t.TempDir(), "image"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	executor := &manualExecutor{}
+	image := newFile(opened.Name(), &descriptor{fd: int(opened.Fd())}, nil, executor)
+	image.isOnExt4 = true
+	var completed []Kind
+	submitOp := func(kind Kind, allocation Allocation) {
+		op := &Op{Kind: kind, Data: make([]byte, block.Size), Allocation: allocation}
+		op.OnDone = func() { require.NoError(t, op.Err); completed = append(completed, kind) }
+		image.Submit(op)
+	}
+
+	submitOp(Read, AllocationUnlikely)
+	submitOp(Write, AllocationExact)
+	executor.runPending(1)
+	require.Equal(t, []Kind{Write}, completed, "a write beside a read has no allocation step")
+	executor.runPending(0)
+
+	completed = nil
+	submitOp(Write, AllocationExact)
+	submitOp(Read, AllocationUnlikely)
+	require.Len(t, executor.pending, 1, "the read has started before the allocation has ended")
+	executor.runPending(0)
+	require.Empty(t, completed)
+	executor.runPending(1)
+	executor.runPending(0)
+	require.Equal(t, []Kind{Read, Write}, completed)
 }

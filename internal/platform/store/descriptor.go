@@ -30,8 +30,6 @@ type descriptor struct {
 	fd     int
 	medium medium
 	zeros  []byte
-	// isOnExt4 enables AllocationExact. XFS allocates exactly by itself, and its fallocate waits for all I/O of the file.
-	isOnExt4 bool
 	// overwrites is nil except on XFS.
 	overwrites *overwriteDetector
 	// sizeMutex keeps one Extend from truncating what another has added.
@@ -74,9 +72,6 @@ func (d *descriptor) dispatch(op *Op) error {
 		}
 		return d.read(op.Data, op.Offset)
 	case Write:
-		if op.Allocation == AllocationExact && d.isOnExt4 {
-			_ = unix.Fallocate(d.fd, unix.FALLOC_FL_KEEP_SIZE, op.Offset, op.GetDataLength()) // The write reports a lack of space.
-		}
 		if len(op.Gathered) > 0 {
 			return d.writeGathered(op)
 		}

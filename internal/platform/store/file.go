@@ -37,6 +37,13 @@ type file struct {
 	// waiting holds the requests beyond maxBlockingCount.
 	waiting       requestList
 	blockingCount int
+	// activeCount counts the requests between Submit and finish, except syncs, which do not take the inode's lock.
+	activeCount int
+
+	// isOnExt4 enables AllocationExact. XFS allocates exactly by itself.
+	isOnExt4 bool
+	// delayed is empty except during allocateExactly. Its head is the write that allocates.
+	delayed requestList
 
 	syncer    *syncer
 	confirmer confirmer
@@ -71,7 +78,7 @@ type request struct {
 
 	totalRetryDelay time.Duration
 
-	performFn, onBlockingDoneFn, onSlotFreedFn, onResultFn, startBlockingFn func()
+	performFn, onBlockingDoneFn, onSlotFreedFn, onResultFn, startBlockingFn, allocateFn, onAllocatedFn func()
 }
 
 // ownSync is never modified.
@@ -103,17 +110,39 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
-	descriptor.isOnExt4 = isFileOf(descriptor.fd, descriptor.medium, unix.EXT4_SUPER_MAGIC)
+	f.isOnExt4 = isFileOf(descriptor.fd, descriptor.medium, unix.EXT4_SUPER_MAGIC)
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
 
 // Submit implements File.
 func (f *file) Submit(op *Op) {
-	if r := f.getRequest(op); op.Kind == Sync {
+	r := f.getRequest(op)
+	if op.Kind == Sync {
 		f.syncer.add(r)
-	} else {
+		return
+	}
+	switch f.activeCount++; {
+	case f.delayed.head != nil:
+		f.delayed.push(r)
+	case f.isOnExt4 && f.activeCount == 1 && op.Kind == Write && op.Allocation == AllocationExact:
+		f.delayed.push(r)
+		f.executor.Offload(r.allocateFn, r.onAllocatedFn)
+	default:
 		r.start()
+	}
+}
+
+// allocateExactly precedes the write of r. fallocate waits for all I/O of the file while it holds the inode's lock,
+// so the file has no other request in flight, and starts none before onAllocated.
+func (r *request) allocateExactly() {
+	_ = unix.Fallocate(r.file.descriptor.fd, unix.FALLOC_FL_KEEP_SIZE, r.op.Offset, r.op.GetDataLength()) // The write reports a lack of space.
+}
+
+func (r *request) onAllocated() {
+	f := r.file
+	for next := f.delayed.pop(); next != nil; next = f.delayed.pop() {
+		next.start()
 	}
 }
 
@@ -131,6 +160,7 @@ func (f *file) getRequest(op *Op) *request {
 		r = &request{}
 		r.performFn, r.onBlockingDoneFn, r.onSlotFreedFn = r.perform, r.onBlockingDone, r.onSlotFreed
 		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
+		r.allocateFn, r.onAllocatedFn = r.allocateExactly, r.onAllocated
 	}
 	r.file, r.op, r.err, r.totalRetryDelay = f, op, nil, 0
 	r.isRefused, r.isDurable = false, false
@@ -283,6 +313,9 @@ func (r *request) finish(err error) {
 	}
 	if !r.isDurable && op.Kind != Read && op.Kind != Sync && op.Kind != ListExtents && op.Kind != GetSize {
 		f.syncer.noteChange(err == nil, r.getConcurrentSyncError())
+	}
+	if op.Kind != Sync {
+		f.activeCount--
 	}
 	op.Err, r.op = err, nil
 	requestPool.Put(r)

@@ -45,8 +45,8 @@ const (
 	AllocationUnlikely Allocation = iota
 	// AllocationLikely starts on a thread, since the AIO queue refuses a write to a hole.
 	AllocationLikely
-	// AllocationExact also allocates the range in a call of its own. For a plain write, ext4 searches for up to 8 MiB
-	// around it, and after scattered writes those reservations make each search visit most block groups.
+	// AllocationExact also allocates the range in a call of its own, if the file is idle. For a plain write, ext4 searches for
+	// up to 8 MiB around it, and after scattered writes those reservations make each search visit most block groups.
 	AllocationExact
 )
 
