@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,8 @@ import (
 	"twindisk/test/pairtest"
 )
 
-func TestSparseVolumeOnOtherFileSystemAllocatesItsMetadata(t *testing.T) {
+// Metadata for blocks that may never be written would take the space of the volumes that are written.
+func TestSparseVolumeOnOtherFileSystemAllocatesNoTableInAdvance(t *testing.T) {
 	t.Parallel()
 	const tableBytes = 4 << 20 // A volume of 4 GiB has 4 bytes for each block.
 	mountPath := t.TempDir()
@@ -21,10 +23,10 @@ func TestSparseVolumeOnOtherFileSystemAllocatesItsMetadata(t *testing.T) {
 	require.NoError(t, os.RemoveAll(p.GetPath(nodeB, "volumes")))
 	require.NoError(t, os.Symlink(mountPath, p.GetPath(nodeB, "volumes")))
 	p.RunCommand(nodeA, 0, "volume", "create", "vm", "--size", "4GiB", "--sparse")
-	for _, node := range pairtest.Nodes {
-		paths, err := filepath.Glob(p.GetPath(node, "metadata/volumes/*.checksums"))
-		require.NoError(t, err)
-		require.Len(t, paths, 1)
-		require.Equal(t, node == nodeB, getAllocatedBytes(t, paths[0]) >= tableBytes, "node %s", node)
-	}
+	p.RunCommand(nodeA, 0, "volume", "resize", "vm", "--size", "8GiB")
+	p.RestartNodes(syscall.SIGTERM, nodeB)
+	paths, err := filepath.Glob(p.GetPath(nodeB, "metadata/volumes/*.checksums"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.Less(t, getAllocatedBytes(t, paths[0]), int64(tableBytes))
 }

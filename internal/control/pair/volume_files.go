@@ -77,7 +77,7 @@ func (v *volume) CreateReplica(t *task.Task, size int64, creation catalog.Creati
 	}
 	layout := v.getLayout(size)
 	layout.HasForeignContent = creation.HasForeignContent
-	err := v.loadReplica(t, func(t *task.Task) error { return v.Replica.Create(t, layout, creation.Condition, creation.ErasesImage) })
+	err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Create(t, layout, creation.Condition, creation.ErasesImage) })
 	if err != nil {
 		return err
 	}
@@ -91,19 +91,7 @@ func (v *volume) AllocateImage(t *task.Task) error {
 
 func (v *volume) OpenReplica(t *task.Task, size int64) error {
 	layout := v.getLayout(size)
-	return v.loadReplica(t, func(t *task.Task) error { return v.Replica.Open(t, layout) })
-}
-
-// loadReplica runs load on the volume's loop, and then reserves the metadata.
-func (v *volume) loadReplica(t *task.Task, load func(t *task.Task) error) error {
-	imageMedium := v.ImageCheck.Opened.Medium
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		err := load(t)
-		if err == nil {
-			v.Replica.ReserveMetadata(t, imageMedium)
-		}
-		return err
-	})
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Open(t, layout) })
 }
 
 func (v *volume) GetHistory(t *task.Task) (history replica.History) {

@@ -16,7 +16,6 @@ const scatteredWriteCount, scatteredStride = 5000, checksum.SegmentBlockCount
 // newLargeSparseNode returns a node whose volume has a segment for each scattered write.
 func newLargeSparseNode(t *testing.T) *testNode {
 	n := newSingleNode(t, 1)
-	n.host.Disk.HasSeparateImages = true
 	n.runOnFirst(func(t *task.Task, r *Replica) error {
 		return r.Resize(t, scatteredWriteCount*scatteredStride*block.Size, true)
 	})
@@ -33,29 +32,6 @@ func (n *testNode) closeScatteredWrites(sum checksum.Sum, flags entryFlags) erro
 			err = r.MakeRoom(t)
 		}
 		return err
-	})
-}
-
-func TestSparseVolumeOnOtherMediumNeedsNoSpaceForMetadata(t *testing.T) {
-	for _, isSeparate := range []bool{false, true} {
-		n := newLargeSparseNode(t)
-		image, err := n.host.Disk.Stat(firstImagePath)
-		require.NoError(t, err)
-		if isSeparate {
-			image.Medium += ",other"
-		}
-		n.runOnFirst(func(t *task.Task, r *Replica) error { r.ReserveMetadata(t, image.Medium); return nil })
-		require.Equal(t, isSeparate, n.closeScatteredWrites(getSum(1), 0) == nil)
-	}
-}
-
-func TestMetadataThatDoesNotFitStaysSparse(t *testing.T) {
-	n := newLargeSparseNode(t)
-	n.host.Disk.Faults.IsFull = true
-	n.runOnFirst(func(t *task.Task, r *Replica) error {
-		r.ReserveMetadata(t, "other")
-		require.True(n, r.state.IsSparse())
-		return nil
 	})
 }
 

@@ -66,13 +66,10 @@ func (s *State) Grow(t *task.Task, blockCount int64) error {
 	}
 	s.space.mutex.Lock(t)
 	defer s.space.mutex.Unlock()
-	return s.allocate(t, max(blockCount, s.space.blockCount), s.space.isSparse)
-}
-
-func (s *State) allocate(t *task.Task, blockCount int64, isSparse bool) error {
+	blockCount = max(blockCount, s.space.blockCount)
 	segments := s.Table.CollectStoredSegments()
 	shareCount := cmp.Or(s.space.shareCount, s.countNeededShares(segments.Count())+minSpareShares)
-	if !isSparse {
+	if !s.space.isSparse {
 		segments.Add(rangeset.Range{Count: countSegments(blockCount)})
 		shareCount = segments.Count()
 	}
@@ -109,21 +106,6 @@ func (s *State) findAllocatedSegments(t *task.Task, options Options) {
 	if isAllocated {
 		s.space.segments.AddSet(segments)
 	}
-}
-
-// IsSparse reports that the table's pages are allocated only before their write-back.
-func (s *State) IsSparse() bool { return s.space.isSparse }
-
-// AllocateAll gives a sparse state the space of a thick one, also for later growth. The next Store makes that durable.
-// After an error it stays sparse.
-func (s *State) AllocateAll(t *task.Task) error {
-	s.space.mutex.Lock(t)
-	defer s.space.mutex.Unlock()
-	if err := s.allocate(t, s.space.blockCount, false); err != nil {
-		return err
-	}
-	s.space.isSparse, s.Table.BeforeWriteBack = false, nil
-	return nil
 }
 
 // prepareWriteBack allocates the pages of a segment, and more shares if the table has outgrown them.
