@@ -1,6 +1,6 @@
 # S840: first writes to sparse volumes on disks are slow
 
-**Found by** a model that wrote none of the code, on 0.5.0. **State:** fixed.
+**Found by** a model that wrote none of the code, on 0.5.0. **State:** fixed on ext4. A huge volume on XFS still misses its target.
 
 **How it shows.** The row `sparse-uniform` of `bench/rows.txt` had a p99 of 112 ms at 10,000 writes/s, against 4.6 ms in 0.4.0.
 
@@ -11,7 +11,7 @@
 
 **Fix.**
 - The write-back only syncs a payload that its allocating write has put into the image. If any sync of the image has failed since, it writes it again.
-- On ext4, a logged write to a hole without data within 1 MiB first calls `fallocate`, which reserves nothing further. The write still precedes the acknowledgement, so a full thin pool fails it.
+- On ext4, a logged write to a hole without data within 1 MiB first calls `fallocate`, which reserves nothing further. Since [S1121](S1121-first-write-waits-for-reads-on-ext4.md), which the measurements below predate, it does so only if the image is idle. The write still precedes the acknowledgement, so a full thin pool fails it.
 - A logged write to a hole starts on a thread. The AIO queue refused it anyway.
 
 ## Measurements

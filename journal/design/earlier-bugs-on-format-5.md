@@ -10,7 +10,7 @@ The finders of earlier bugs wrote 177 scripts with real processes, which are not
 | L55 | 65 of 320 MiB of flushed writes are in no image and no quarantine. They are reported | [An assumption of class 3](../bugs/L55-repair-with-full-quarantine.md). 0.4.0 kept them |
 | L63 | With `log` as the stale file, 8 flushed blocks are served in their old version. They are reported, and kept in the quarantine. With an empty peer, their reads fail | [Class 3](../bugs/L63-two-log-files-lose-last-commit.md), since a node in sync writes one log file. 0.4.0 served the write |
 | L66 | `status --check` passes, and 1,000 reads fail after the failover | A known issue |
-| S16, for sparse volumes | On a full data directory, writes to new regions of a sparse volume fail, although its image is on another file system | [Fixed since](../bugs/S16-full-data-directory-fails-sparse-volumes.md) |
+| S16, for sparse volumes | On a full data directory, writes to new regions of a sparse volume fail, although its image is on another file system | [Open, except for zeros](../bugs/S16-full-data-directory-fails-sparse-volumes.md) |
 
 ## A regression in speed
 

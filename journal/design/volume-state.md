@@ -47,7 +47,7 @@ One run of 5 s of `uniform` without a prefill, on 10 volumes of 100 GB on tmpfs,
 the p99 fell from 1,235 ms to 25 ms, against 0.4.0's 51 ms. The stored set of allocated segments is gone too.
 
 The cost: on a full disk, the runs of a segment without pages stay in memory. If the table was congested by those alone when the disk filled, that volume's writes and discards fail with `ENOSPC`
-until 400 KB are free. So a sparse volume on another file system [allocates everything](../bugs/S16-full-data-directory-fails-sparse-volumes.md), if that fits. Sets that are irregular in segments that were never written can exceed the reservation. The files then grow like any other.
+until 400 KB are free. That is [S16](../bugs/S16-full-data-directory-fails-sparse-volumes.md). Sets that are irregular in segments that were never written can exceed the reservation. The files then grow like any other.
 
 ## Torn pages of the table
 
