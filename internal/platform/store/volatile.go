@@ -19,6 +19,8 @@ type VolatileStore interface {
 	// Map returns the region with name, which has sizeBytes. It is all zeros
 	// unless a process of this boot has written it. A store to it survives a crash of the process.
 	Map(name string, sizeBytes int) ([]byte, error)
+	// Exists reports whether Map has created the region with name, possibly in an earlier boot.
+	Exists(name string) (bool, error)
 	// Unmap releases a result of Map. The region keeps its content.
 	Unmap(region []byte) error
 	// Remove deletes the region with name. A missing one is no error.
@@ -58,6 +60,15 @@ func (d RunDirectory) Map(name string, sizeBytes int) ([]byte, error) {
 		copy(mapping[sizeBytes:], owner)
 	}
 	return mapping[:sizeBytes], nil
+}
+
+// Exists implements VolatileStore.
+func (d RunDirectory) Exists(name string) (bool, error) {
+	_, err := os.Stat(filepath.Join(d.Path, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Unmap implements VolatileStore.

@@ -35,17 +35,18 @@ type region []byte
 // mapRegion keeps using a region of release 0.5.0 that has a record, so that release still finds its clients if the
 // upgrade fails.
 func mapRegion(volatile store.VolatileStore) (region, error) {
-	old, err := volatile.Map(oldRegionName, oldRegionSize)
-	switch {
-	case store.IsNoSpace(err): // A region that exists needs no space.
-		err = nil
-	case err != nil || region(old).getLength() > 0:
-		return old, err
-	default:
-		err = volatile.Unmap(old)
-	}
-	if err := errors.Join(err, volatile.Remove(oldRegionName)); err != nil {
+	hasOldRegion, err := volatile.Exists(oldRegionName)
+	if err != nil {
 		return nil, err
+	}
+	if hasOldRegion {
+		old, err := volatile.Map(oldRegionName, oldRegionSize)
+		if err != nil || region(old).getLength() > 0 {
+			return old, err
+		}
+		if err := errors.Join(volatile.Unmap(old), volatile.Remove(oldRegionName)); err != nil {
+			return nil, err
+		}
 	}
 	return volatile.Map(regionName, regionSize)
 }

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/base/task"
+	"twindisk/internal/platform/store"
 	"twindisk/internal/serve/token"
 )
 
@@ -147,4 +149,26 @@ func TestQueuedToolsWaitForAPrimaryTogether(t *testing.T) {
 	require.Len(t, delays, 100)
 	require.InDelta(t, f.options.IOHoldTimeout, delays[0], float64(2*retryInterval))
 	require.Less(t, delays[99], 2*f.options.IOHoldTimeout)
+}
+
+// fullVolatileStore fails as XFS does, which needs free space even for a region that exists.
+type fullVolatileStore struct{ store.VolatileStore }
+
+func (fullVolatileStore) Map(string, int) ([]byte, error) { return nil, unix.ENOSPC }
+
+func TestFailedStartKeepsRegionOfRelease050(t *testing.T) {
+	volatile := store.RunDirectory{Path: t.TempDir(), BootID: "boot"}
+	old, err := volatile.Map(oldRegionName, oldRegionSize)
+	require.NoError(t, err)
+	region(old).storeRecord(makeRecord(1))
+	require.NoError(t, volatile.Unmap(old))
+
+	_, err = mapRegion(fullVolatileStore{volatile})
+	require.ErrorIs(t, err, unix.ENOSPC)
+	mapped, err := mapRegion(volatile)
+	require.NoError(t, err)
+	loaded, err := mapped.loadRecord()
+	require.NoError(t, err)
+	require.Len(t, loaded.Clients, 1)
+	require.NoError(t, volatile.Unmap(mapped))
 }

@@ -21,6 +21,14 @@ func (v volatileStore) Map(name string, sizeBytes int) ([]byte, error) {
 	return regions[name], nil
 }
 
+func (v volatileStore) Exists(name string) (bool, error) {
+	if err := v.process.beginBlockingCall(); err != nil {
+		return false, err
+	}
+	_, exists := v.process.Host.volatileRegions[name]
+	return exists, nil
+}
+
 func (v volatileStore) Unmap([]byte) error { return nil }
 
 func (v volatileStore) Remove(name string) error {
