@@ -147,7 +147,7 @@ The runs had 4 CPUs and 4 to 10 tests at once, mostly at a load average of 75 to
 |---|---|---|
 | Goroutine starts up to 200 ms, syncs and the log's writer 150 ms, publications 400 ms, the space measurement 800 ms, a loop's turn 40 ms | 14 under `test/`, `cmd/twindisk`, `packaging/hooks` and `internal/witness/server`, once each | All passed |
 | Twice those delays, and also of the peer's messages, a client's release, hooks and the test's own steps | `api`, `backup`, `chains`, `forwarding`, `operations` and `volumes`, once each | All passed |
-| The same | `verify` | Four tests failed, because the patch slept on the control loop for each of hundreds of notifications, and the node was rightly excluded. With at most one such sleep in 300 ms, all passed |
+| The same | `verify` | Four tests failed, because the patch slept on the control loop for each of hundreds of notifications, and the node was rightly excluded. With at most one such sleep in 300 ms, all passed, and so did `e2e` |
 | 8 ms on average for each sync | `campaign` and `race`, on tmpfs | Both passed |
 | A disk that stalls for 3 s about every 23 s, or 6 s about every 36 s | `campaign` and `race`, once with each | All passed. The campaign took 610 s and 973 s with 4 pairs, against 413 s in the row above |
 | The lowest priority, beside the campaign | The 67 other unit packages, three times each | All passed |
