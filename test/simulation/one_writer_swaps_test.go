@@ -146,6 +146,15 @@ func TestPrimaryWithFailedDiskSuspendsGuestsAtOnce(t *testing.T) {
 	})
 }
 
+// The peer takes over within milliseconds, so the next tick may find the node deposed, and then suspends nothing.
+func TestGuestsAreSuspendedBeforeTakeoverFromFailedDisk(t *testing.T) {
+	runWithHosts(t, func(c *scenario, primaryHost *suspendingHost) {
+		c.breakDisk(c.primary, "write-errors")
+		c.waitUntil(recoveryTimeout, "taken over", func() bool { return c.record.Primary == c.secondary })
+		require(primaryHost.isSuspended, "node %s has taken over, and the guests of node %s are not suspended", c.secondary, c.primary)
+	})
+}
+
 // suspendingHost is a pair.Host whose hook takes no time.
 type suspendingHost struct{ isSuspended bool }
 

@@ -40,15 +40,29 @@ func (p *Pair) registerHostHandlers() {
 	acknowledgeNotification.Handle(&p.registry, func(*peer.Connection, peer.Empty) { p.host.lostData = "" })
 }
 
-// tickHost gives an exclusion PeerTimeout to succeed. With the default timeouts, the VMs are then suspended well before a takeover.
-// After a disk error there is no such delay, since the peer then takes over without waiting for TakeoverTimeout.
 func (p *Pair) tickHost(now time.Duration) {
-	host := p.options.Host
-	if host == nil || p.stopping {
+	if p.options.Host == nil || p.stopping {
 		return
 	}
 	if p.machine.IsInSync() {
 		p.regions.peerTimeout.store(uint64(p.options.PeerTimeout))
+	}
+	p.updateQuorum(now)
+	if s := p.session; s != nil && s.IsAccepted() && now >= s.hostDueAt {
+		s.hostDueAt = now + hostInterval
+		if own := p.describeHost(); !reflect.DeepEqual(&own, s.sentHost) {
+			s.sentHost = &own
+			hostNotification.Send(s.Connection, own)
+		}
+	}
+}
+
+// updateQuorum gives an exclusion PeerTimeout to succeed. With the default timeouts, the VMs are then suspended well before a takeover.
+// After a disk error there is no such delay, since the peer then takes over without waiting for TakeoverTimeout.
+func (p *Pair) updateQuorum(now time.Duration) {
+	host := p.options.Host
+	if host == nil || p.stopping {
+		return
 	}
 	switch {
 	case p.policy.Serve || !p.machine.IsPrimary() || p.host.quorumAt == 0:
@@ -57,13 +71,6 @@ func (p *Pair) tickHost(now time.Duration) {
 		}
 	case (now >= p.host.quorumAt+p.getSuspensionDelay() || p.machine.HasDiskError()) && !faultpoint.IsActive("guests-run-without-quorum"):
 		host.SetQuorum(false)
-	}
-	if s := p.session; s != nil && s.IsAccepted() && now >= s.hostDueAt {
-		s.hostDueAt = now + hostInterval
-		if own := p.describeHost(); !reflect.DeepEqual(&own, s.sentHost) {
-			s.sentHost = &own
-			hostNotification.Send(s.Connection, own)
-		}
 	}
 }
 

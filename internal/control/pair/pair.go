@@ -349,4 +349,5 @@ func (p *Pair) failDisk(err error) {
 		p.machine.FailDisk()
 	}
 	p.step()
+	p.updateQuorum(p.Now()) // The next tick may find this node deposed.
 }
