@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/base/block"
 	"twindisk/internal/mirror/divergence"
+	"twindisk/internal/platform/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -172,5 +173,19 @@ func TestExpectedFailureS994(t *testing.T) {
 		c.awaitInSync()
 		c.requireColdContent(acknowledged)
 		expectViolation("checksum-mismatch", func() { c.requireCauses(divergence.ReadError, divergence.NoGoodCopy) })
+	})
+}
+
+func TestExpectedFailureS1181(t *testing.T) {
+	forEachSeed(t, 2, func(s *simulation) {
+		c := startScenario(s)
+		c.isIdle = true
+		c.RunFor(time.Second)
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], largeAreaIndex, largeAreaBlocks))
+		c.Hosts[c.primary].Disk.GetExtraDelay = func(string, *store.Op) time.Duration { return 2 * time.Second }
+		startedAt := c.Now()
+		requireNoError(c.executeOn(c.primary, volumeNames[0], &block.Request{Op: block.OpFlush}))
+		require(c.Now() >= startedAt+2*time.Second, "the flush took %v, expected at least 2s", c.Now()-startedAt)
+		expectViolation("names no slow copy", func() { require(c.getStatus(c.primary).SlowCopy != nil, "the status names no slow copy") })
 	})
 }
