@@ -8,3 +8,5 @@ Before the zeroings had a budget it waited 11.3 s, since the discards took 17 s 
 **Cause,** by reading. A volume admits 32 requests in their order, and the front end takes no further request while one waits for admission.
 
 **Not tried.** Count zeroings apart from that window, with a bound near a ring's size.
+
+**Expected failure.** `TestExpectedFailureS1161`.

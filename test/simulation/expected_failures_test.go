@@ -189,3 +189,33 @@ func TestExpectedFailureS1181(t *testing.T) {
 		expectViolation("names no slow copy", func() { require(c.getStatus(c.primary).SlowCopy != nil, "the status names no slow copy") })
 	})
 }
+
+func TestExpectedFailureS1161(t *testing.T) {
+	const zeroingCount = 64
+	forEachSeed(t, 1, func(s *simulation) {
+		c := startTrimScenario(s, (zeroingCount+1)*block.MaxZeroSize)
+		c.delayDiscards(c.secondary, 100*time.Millisecond)
+		endedCount := 0
+		for index := range int64(zeroingCount) {
+			request := &block.Request{Op: block.OpZero, Offset: (index + 1) * block.MaxZeroSize, Length: block.MaxZeroSize}
+			c.startUnchecked(trimmedVolume, request, func() { endedCount++ })
+		}
+		requireNoError(c.writeBlocks(c.primary, trimmedVolume, 0, 1))
+		expectViolation("a write has waited", func() { require(endedCount <= 1, "a write has waited for %d zeroings", endedCount) })
+	})
+}
+
+func TestExpectedFailureS1162(t *testing.T) {
+	const zeroingLength, discardDelay, maxExclusionDelay = 256 << 20, 900 * time.Millisecond, 700 * time.Millisecond
+	forEachSeed(t, 1, func(s *simulation) {
+		c := startTrimScenario(s, zeroingLength)
+		c.delayDiscards(c.primary, discardDelay)
+		c.startUnchecked(trimmedVolume, &block.Request{Op: block.OpZero, Length: zeroingLength}, func() {})
+		c.RunFor(discardDelay / 100)
+		c.crash(c.secondary)
+		crashTime := c.Now()
+		c.awaitSoleServer(c.primary, 10*time.Minute)
+		delay := c.Now() - crashTime
+		expectViolation("the exclusion took", func() { require(delay <= maxExclusionDelay, "the exclusion took %v", delay) })
+	})
+}
