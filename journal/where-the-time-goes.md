@@ -74,6 +74,11 @@ The same traces after [the changes](design/main-job-on-disks.md), on another mac
 `full` is now at 3.8 times its limit for the typical write, and 3.7 times for the p99. The primary's turns take 2.29 cores and the secondary's 1.46, divided as before. Waiting takes 1.57 and 0.80.
 Half of the slowest 1% is still a wait for a disk, and the slowest 0.1% meet [pauses of the virtual CPUs](design/main-job-on-disks.md#what-stands-in-the-way).
 
+### At 4 TB, and on separate machines
+
+Untraced, [`full` over all 4 TB](design/full-size.md#the-main-job-over-4-tb) has a p50 of 486 and a p99 of 1,254 at the full rate, or 5.6 and 5 times the limits. The pair saturates at 58,000 writes/s.
+[On separate machines](design/separate-machines.md#format-6-one-pairs-latency), the round trip is 1.3 to 1.7 ms of a typical write's 2.0 to 3.3, and the link ends the rate at about 15,000 writes/s.
+
 ## The fleet: 400 pairs
 
 Commit e3ea59d5, one run, on 400 AMD EPYC VMs of 5 cores and a witness of three members. Each machine ran one pair's primary with its 40 guests, and another pair's secondary.

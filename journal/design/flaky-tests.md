@@ -165,5 +165,9 @@ One run of a package says little about a failure that comes once in a hundred. T
 | `test/servers` runs on tmpfs | [Its changes](test-changes-bug-round-servers.md) |
 | Each phase prints its end, and a failed CI ends with a summary | The landing shows only the start and the end of the output |
 
-**The gain has not been measured on an idle machine.** From the packages' durations, it should be about 200 s on the slower one. In the run of d3acb78f, the phases ended after 390, 996 and 1,196 s.
+From the packages' durations, the gain should be about 200 s on the slower one. In the run of d3acb78f, the phases ended after 390, 996 and 1,196 s.
 A third slot for system packages was rejected: the campaign, at 525 s on that machine, would bound the gain to about a minute, at the cost of more contention.
+
+### The run on an idle machine
+
+90ef8f57 passed in 779 s. Its phases ended after 149, 617 and 770 s.

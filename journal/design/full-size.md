@@ -189,3 +189,55 @@ The 30 TB were 200 sparse volumes of 150 GB on tmpfs, with 8 GiB written. Verify
 ## Format 6 on a machine of its own
 
 **The questions,** which a machine that others use cannot answer: does the main job hold its full rate over 4 TB of data, what does a whole verify cycle cost it, does memory settle at 2 GB/s, and which load breaks the pair?
+
+One 32-vCPU AMD EPYC (Zen 5) VM ran both nodes and the guests. The 4 TB were [presented as above](#how-the-4-tb-were-presented), so **the data is not fresh, no buffer is mutated, and a lost write would go unnoticed.**
+Each node had its log and checksum tables on a write-through loop device of its own, and the default cache. Adoption took 37 minutes. *Before* is bbcee094, and *after* is ed8dbacd. Latencies are in µs.
+
+### The main job over 4 TB
+
+Before, nine minutes of `full` held 20,000 writes/s beside verify at 53 MB/s, with a p50 of 531, a p99 of 1,577 and a p99.9 of 3,623, on 4.0 + 2.7 cores. The memory rose to 410 MiB on each node as the cache filled.
+The p99s of the 18 intervals were 1,163 to 2,089. Three had a p99.9 of 22 to 41 ms, probably from a garbage collection.
+
+| Alternated runs of 25 s, 10 s after a start | p50 | p99 | p99.9 | Write plus flush | Cores: primary; secondary |
+|---|---|---|---|---|---|
+| Before | 467; 659; 606 | 1,342; 1,651; 1,620 | 3,525; 5,136; 8,430 | 2,449; 3,064; 2,957 | 2.6 to 4.5; 3.1 |
+| After | 486; 531; 481 | 1,254; 1,339; 1,247 | 3,375; 2,230; 8,012 | 2,169; 2,388; 2,183 | 4.1 to 4.3; 3.7 to 3.9 |
+
+So the p99 at full size is about 5 times [its limit](../where-the-time-goes.md#the-main-job-on-disks) of 253. QEMU was not run at this size.
+
+### Verify
+
+Before, continuous verify read all 4 TB on each node in 3,317 s, at 23 times its default pace, and reported nothing. Beside it the guests made 67 million writes at their full rate, with a p99 of 2,933, a p99.9 of 7,406 and a longest stall of 75 ms.
+The first 30 s after the nodes' start had a p99 of 37 ms, with a cold cache. The host withheld 0.25 cores.
+
+After, `saturate` reached 186,000, 180,000 and 195,000 writes/s beside verify at 55 MB/s, and 184,000, 195,000 and 189,000 at 1 MiB/s, in alternated runs of 10 s. The medians differ by 2%, which is within the runs' range.
+
+### Fifteen minutes at 2 GB/s
+
+Before, row `T7-40` with 4 GiB of fresh, mutated data on tmpfs, beside the adoption above, which took most of the other CPUs. It held 2,005 MB/s with a p99 of 37 ms, and the copies matched.
+
+| Minute | 0.3 | 3.4 | 6.4 | 9.4 | 12.4 | 14.9 |
+|---|---|---|---|---|---|---|
+| The primary's anonymous memory, MiB | 155 | 199 | 214 | 230 | 236 | 239 |
+| The secondary's | 158 | 212 | 237 | 243 | 246 | 247 |
+
+The growth slows to about 1 MiB a minute, but has not stopped.
+
+### Until something breaks
+
+After, one run of each.
+
+| `full`, writes/s offered | 30,000 | 40,000 | 50,000 | 70,000 |
+|---|---|---|---|---|
+| p99 | 1,811 | 2,566 | 19,055 | 5 s, at 58,000 reached |
+| Cores: primary; secondary | 6.1; 4.1 | 6.8; 4.5 | 8.6; 5.1 | 9.6; 5.7 |
+
+No request failed, no node was excluded, and the memory stayed under 403 MiB.
+
+| Killed for 10 s, at 40,000 writes/s | Longest stall | p99 of 60 s | In sync after its start | Errors |
+|---|---|---|---|---|
+| The secondary | 42 ms | 3.1 s | 8 s | None |
+| The primary | 3.4 s | 5 ms, without the arrivals that the guests missed | 5 s | None |
+
+Two things did break. A returning node's scans take more of the disks than the guests can spare: [S1170](../bugs/S1170-rejoin-slows-guests-at-full-rate.md).
+And each killed node then checks all 4 TB, during which `can_fail_over` is false and `status --check` fails (X21). At the 1.0 to 1.4 GB/s seen in the first minute or two, that takes about an hour. It was not awaited. The second kill's takeover happened all the same.

@@ -182,3 +182,20 @@ nor excluded. A primary used 1.7 against 1.6 cores there, and 2.1 with both at 2
 - An idle node used 1.3% of a core at 5340cd4, against a target of 1%. The fleet was not run again with the new scheduler.
 - When 400 pairs register at once, etcd rejects requests with "revision of auth store is old". Retries succeed within about 20 s, but each member logs 2.5 MB.
 - A primary that gets SIGTERM and stays down stalls guests for 3.2 s, as a crash does. `switchover` is the planned way.
+
+## Format 6: one pair's latency
+
+**The question,** which one machine cannot answer: how far above its limit is a write that crosses a network, with each node, its disk and the witness on machines of their own?
+
+Commit ed8dbacd ran on two AMD EPYC (Zen 3) VMs of 8 cores, each with a write-through loop device, and a third for the witness. The guests were on the primary's, with 40 sparse volumes of 100 GB, 512 MiB touched, and verify at 55 MB/s.
+The network is a tunnel. Before and after the runs, `probe.py` had a round trip of 1.7 and 1.3 ms, with a p99 of 3.7 and 1.9, and 206 and 305 MB/s. A disk write took 0.07 ms. **So the link cannot carry the main job's 414 MB/s.**
+
+| Load, three runs of 9 s | Limit: p50; p99, ms | p50 | p99 | Cores of 8, primary's machine: busy; idle | Secondary's |
+|---|---|---|---|---|---|
+| `peak-4k`, 20,000 writes/s | 1.4 to 1.8; 2.0 to 3.8 | 2.2; 2.4; 3.3 | 6.3; 13.6; 81 | 4.8; 2.8 to 3.2 | 1.8 to 2.2; 4.8 to 6.2 |
+| `peak`, 5,000 writes/s | 1.4 to 1.8; 2.9 to 5.1 | 2.7; 2.2; 2.0 | 11.3; 7.4; 101 | 3.9 to 4.0; 3.6 to 3.9 | 1.8 to 2.0; 5.6 to 5.8 |
+| `peak`, 20,000 offered, for 3 s | 10,000 to 14,700 writes/s | 14,700 to 16,400 reached | 1.5 to 3.0 s | 4.6 to 5.3; 2.6 to 3.2 | 2.8 to 3.0; 4.4 to 4.7 |
+
+The limit is the probe's round trip and a disk write, and for `peak`'s p99 also 256 KiB on the link. Of the busy cores, the tunnel took 0.3 to 0.5 on each machine, the primary 1.2 to 2.3, and the secondary 1.0 to 1.6. No machine waited for its disk.
+The typical write is mostly within twice its limit, and the throughput is at the link's. Why the third runs had a p99 of 81 and 101 ms was not traced: the host withheld 1.0 and 0.3 cores from the secondary.
+No request failed, no node was excluded, and the copies matched.

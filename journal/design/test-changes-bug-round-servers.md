@@ -11,3 +11,14 @@
 | `TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover` | It waits until the pair can fail over before it powers node a off | By reading: no takeover is promised otherwise |
 | The steps of a migration | They fail at once, with the command's error, if `vms migrate` has ended | They showed only a timeout, 90 s later |
 | The checks of consoles | The same patterns, but a failure prints only the matching line | It printed whole consoles |
+
+## The second reader
+
+A model that wrote none of them read every change of an existing test from bbcee094 to 9e22779b, also those in [the other list](test-changes-bug-round-flaky.md). No timeout is longer, and no failing test is repeated.
+It found three changes **looser,** and judged each justified:
+
+- `requireOneWriterOfEachVolume` tolerates lapses of the witness during its ten writes, and checks the health at the end.
+- `test/servers` no longer has a real disk, or the default jitter of its syncs. Three cases with a slow disk partly make up for that.
+- The backup test's `AwaitInSync` avoids a takeover that is not promised.
+
+Two changes were in neither list. `TestWorkersFollowTheLoad` expects four workers instead of three, by [the new policy](main-job-on-disks.md). S655's expected failure on real processes has only unit and simulator tests as its successors.
