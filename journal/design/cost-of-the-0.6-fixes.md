@@ -23,6 +23,6 @@ The releases alternated on an otherwise idle 32-vCPU AMD EPYC VM. Each cell list
 | p99 during the resync, as a multiple of that before | 150, 9.0, 8.0 | 116, 3.4, 6.8 |
 | Time until the pair is in sync, ms | 5,816, 6,117, 6,267 | 6,534, 6,423, 6,025 |
 
-**The stall has doubled,** and is at its target of 50 ms. An exclusion now checks each image's path ([L126](../bugs/L126-unlinked-image-of-secondary.md)) and causes a checkpoint (S652). Their shares were not measured.
+**The stall has doubled,** and is at its target of 50 ms. An exclusion now checks each image's path ([L126](../bugs/L126-unlinked-image-of-secondary.md)) and causes a checkpoint (S652). [The check causes the stall](checkpoint-pace.md#the-checkpoint-at-an-exclusion), and has since become parallel.
 
 `event fail-a peak` gave no result on either commit with those settings. That did not repeat on three vCPUs, where [it has a result](resync-beside-guests.md#other-figures), as it has for a9d18a25. That page also traces the p99 during the resync.

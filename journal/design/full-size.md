@@ -240,4 +240,4 @@ No request failed, no node was excluded, and the memory stayed under 403 MiB.
 | The primary | 3.4 s | 5 ms, without the arrivals that the guests missed | 5 s | None |
 
 Two things did break. A returning node's scans take more of the disks than the guests can spare: [S1170](../bugs/S1170-rejoin-slows-guests-at-full-rate.md).
-And each killed node then checks all 4 TB, during which `can_fail_over` is false and `status --check` fails (X21). At the 1.0 to 1.4 GB/s seen in the first minute or two, that takes about an hour. It was not awaited. The second kill's takeover happened all the same.
+And each killed node then checks all 4 TB, during which `can_fail_over` is false and `status --check` fails (X21). At the 1.0 to 1.5 GB/s seen in the first minute or two, that takes about an hour. It was not awaited. The second kill's takeover happened all the same.
