@@ -64,3 +64,7 @@ The ranges of `T1`'s p99 overlap, but 0.6 was slower in each of the three pairs,
 
 **The first two runs of 0.5.0 in `sparse-uniform` were overloaded,** and the second reached only 8,747 writes/s, so their latencies do not count. Every other run held its rate, except that `T17-peak` reports neither its rate nor steal time.
 Its ratios to a local write's p99 were 2.08, 1.84 and 1.85 with 0.5.0, and 1.49, 1.58 and 1.48 with 0.6. In `T16-4k`, the larger node took 4.28, 3.76 and 5.74 cores with 0.5.0, and 3.25, 3.13 and 3.38 with 0.6.
+
+## A second look at T1
+
+On a noisier Zen 5 VM, four alternated runs of 6 s did not repeat T1's loss. The p99s were 330, 538, 383 and 638 µs on 90ef8f57, against 617, 560, 367 and 849 with 0.5.0, and 486, 721, 469 and 983 on bbcee094. The quiet series stands, and its cause is unknown.

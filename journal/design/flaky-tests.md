@@ -118,7 +118,7 @@ The runs had 6 CPUs, on a machine with a load average of 90 to 210, and the code
 | fce70ab2 | Failed | `TestBlockHistories`: [O1110](../bugs/O1110-repeat-overtakes-its-report.md). `TestDegradedPairWaitsForConfirmationAtEmptiedWitness`: the repair of the test above had dropped the command's warnings from the output |
 | 63f84316 | Passed in 966 s | |
 | 63f84316 | Passed in 884 s | |
-| 63f84316, on the slower machine that decides the landing | Failed after 1,248 s, before the linters | `TestFleetStatusHasUsageOfRunningPair`: [the test](#the-usage-in-fleet-status). `TestOneVMRunsWithEveryWriteAfterAFaultInAMigration` and `TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover`: [their own entry](slow-landing-machine.md) |
+| 63f84316, on a slower CI machine | Failed after 1,248 s, before the linters | `TestFleetStatusHasUsageOfRunningPair`: [the test](#the-usage-in-fleet-status). `TestOneVMRunsWithEveryWriteAfterAFaultInAMigration` and `TestBackupsOfAWritingGuestAcrossAMigrationAndAFailover`: [their own entry](slow-ci-machine.md) |
 | d3acb78f, with the new schedule | Passed in 1,205 s, beside other work on all CPUs | |
 
 Each change of the core gives every seed another schedule. So a scripted test whose outcome depends on a race fails only after some unrelated commit, as two of these did.
@@ -132,7 +132,7 @@ with less to spare. Each node measures its space every second and reports every 
 But the tests share `/dev/shm`, and if another one frees more than that between the two reports, node b seems fuller.
 
 With node b's measurement delayed, and a file of 2 GiB removed after the start, 3 of 3 runs failed with CI's message. With the wait for both reports, 0 of 3 did.
-A first attempt *created* that file instead, and reproduced nothing. The landing's output lacks the reports themselves, so the match rests on the message.
+A first attempt *created* that file instead, and reproduced nothing. That run's output lacks the reports themselves, so the match rests on the message.
 
 `--fits` is thus as old as the documented reports, and never mixes the free space of one with the promises of another. The reference now says that it can overlook a new volume.
 
@@ -163,7 +163,7 @@ One run of a package says little about a failure that comes once in a hundred. T
 | So do the compilation of the tests and `test/pairtest`, which builds five variants and five releases | About 5 minutes of CPU time, with warm dependencies, ran in bursts beside tests with real timeouts, and held their slots |
 | The unit packages run four at a time after the system packages, the slowest first | They took 350 s in all, mostly waiting, in two slots |
 | `test/servers` runs on tmpfs | [Its changes](test-changes-bug-round-servers.md) |
-| Each phase prints its end, and a failed CI ends with a summary | The landing shows only the start and the end of the output |
+| Each phase prints its end, and a failed CI ends with a summary | A viewer may show only the start and the end of the output |
 
 From the packages' durations, the gain should be about 200 s on the slower one. In the run of d3acb78f, the phases ended after 390, 996 and 1,196 s.
 A third slot for system packages was rejected: the campaign, at 525 s on that machine, would bound the gain to about a minute, at the cost of more contention.

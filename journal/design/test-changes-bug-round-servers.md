@@ -1,6 +1,6 @@
 # Changes of `test/servers`
 
-[The failures](slow-landing-machine.md) have the evidence. No timeout, load or seed of an existing test has changed. A second reader has yet to check this list.
+[The failures](slow-ci-machine.md) have the evidence. No timeout, load or seed of an existing test has changed.
 
 | Test | Change | Reason |
 |---|---|---|
